@@ -69,7 +69,21 @@ struct LocalOptions {
 
 struct NamedItemInfo {
   std::string name;
+  uint64_t byte_count = 0;  ///< For a data set, the sum of its files.
+  bool is_data_set = false;
+};
+
+struct DataFileInfo {
+  std::string path;  ///< Relative, with '/' between its components.
   uint64_t byte_count = 0;
+  bool is_executable = false;
+};
+
+/// A tree of files that a program reads through <neap/data_set.h>. It does not change after the submission.
+struct DataSetBinding {
+  std::string name = {};  ///< Unique in the submission.
+  /// If empty, the program gets the stored data set `name`. Otherwise it gets these files, and no name is stored.
+  std::filesystem::path directory = {};
 };
 
 /// A sealed item of up to 64 MiB that travels with a submission, and that the program reads by its key.
@@ -99,6 +113,7 @@ struct Submission {
   /// With `is_verified`: if the pool permits no two such runs, an output that no run contradicts is published anyway.
   /// ProgramInfo::is_verified tells which happened.
   bool is_verification_optional = false;
+  std::vector<DataSetBinding> data_sets = {};
 };
 
 struct ProgramInfo {
@@ -251,10 +266,21 @@ class NEAP_CLIENT_API Client {
   std::string get_item(std::string_view name);
   /// Writes the latest saved value to `output`, in bounded memory. Nothing is written unless all of it was read.
   void get_item(std::string_view name, std::ostream& output);
-  /// Returns whether the item existed.
+  /// Returns nothing if there is no such item or data set.
+  std::optional<NamedItemInfo> find_item(std::string_view name);
+  /// Deletes an item or a data set. Returns whether it existed.
   bool delete_item(std::string_view name);
   /// Returns all items in name order. It is not a snapshot across names.
   std::vector<NamedItemInfo> list_items();
+
+  /// Creates or atomically replaces the item `name` by a data set of the files under `directory`, and uploads only the
+  /// contents that the cluster lacks. It follows symbolic links, and omits empty directories. The name has 1 to 48
+  /// bytes and no '=', a path has at most 200 bytes, and there are at most 100,000 files.
+  void put_data_set(std::string_view name, const std::filesystem::path& directory);
+  /// Writes all files of the latest saved version, or none, to `output_directory`, which must be new or empty.
+  void get_data_set(std::string_view name, const std::filesystem::path& output_directory);
+  /// Returns the files of the latest saved version in path order.
+  std::vector<DataFileInfo> list_data_set(std::string_view name);
 
   /// Uploads and starts a program, which then runs without this client. Returns its id.
   std::string submit_program(const Submission& submission);

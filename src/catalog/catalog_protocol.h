@@ -1,5 +1,6 @@
 // The requests that clients make of the cluster's data. Every request may be repeated, through any site, and counts
 // once. A submission is CreateProgram, then PutInput for the module and each input (in parallel), then StartProgram.
+// The value of a large input is a reference to a body, which PinBody uploads.
 #pragma once
 
 #include <optional>
@@ -90,6 +91,19 @@ struct PutInput {  // -> Done
   std::optional<PartedValue> parted_value;  ///< As in PutItem.
 };
 
+enum class BodyHolderKind : uint8_t { kProgram, kDataSet };
+
+/// Keeps a body in the cluster until `holder` ends; see pinned_bodies.h.
+struct PinBody {  // -> BodyPinned, or kNotFound if the value or one of its parts is missing
+  Sha256Digest digest{};
+  Uid holder;  ///< A program, or the upload of a data set.
+  BodyHolderKind holder_kind = BodyHolderKind::kProgram;
+  std::optional<ItemId> archived_input;  ///< The program's input as which the body is archived, if it is.
+  uint32_t uploadable_byte_count = 0;    ///< The size of the body if the client has it, and otherwise 0.
+  Buffer value;                          ///< May be empty, which a body is not.
+  std::optional<PartedValue> parted_value;
+};
+
 struct StartProgram {  // -> ProgramStatus
   ProgramUid program;
   uint64_t declared_total_units = 0;  ///< 0 means none.
@@ -175,7 +189,7 @@ struct ReportSiteFailure {  // -> Done
 
 using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
                              CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart,
-                             GetModule, ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage>;
+                             GetModule, ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage, PinBody>;
 
 struct Done {};
 
@@ -196,6 +210,10 @@ struct WriteReply {
 struct OutdatedWrite {
   int64_t min_unix_time_ms = 0;
   bool has_other_copy = false;  ///< The gateway has sent it more than once.
+};
+
+struct BodyPinned {
+  uint64_t recovery_count = 0;  ///< See InputReference.
 };
 
 struct ItemReply {
@@ -330,6 +348,6 @@ struct History {
 };
 
 using Reply = std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage,
-                           ProgramList, History, OutdatedWrite>;
+                           ProgramList, History, OutdatedWrite, BodyPinned>;
 
 }  // namespace neap::catalog

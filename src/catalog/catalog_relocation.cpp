@@ -25,13 +25,7 @@ ProgramManifest CatalogShard::make_manifest(const ProgramUid& program) const {
 void CatalogShard::adopt_program(const ProgramUid& program, const ProgramManifest& manifest,
                                  std::span<const StoredInput> inputs) {
   drop_program(program);
-  ItemSpace& items = get_shared_items();
-  for (const auto& [id, value] : inputs) {
-    if (Item& item = items.get_item(id); !item.state.value.exists) {
-      items.set_value(item, value);
-      items.seal_item(item);
-    }
-  }
+  archiver_.restore_inputs(inputs);
   programs_.try_emplace(program, context_, manifest.record, manifest.state, RecordMap())
       .first->second.resume_relocated_program(manifest.outputs);
 }
@@ -76,7 +70,9 @@ void CatalogShard::check_orphans() {
   if (view.recovery.reset_view_number == 0) {
     return;
   }
-  for (const ProgramUid& program : get_shared_items().get_reclaimer().list_input_programs()) {
+  std::set<ProgramUid> programs = get_shared_items().get_reclaimer().list_input_programs();
+  programs.merge(bodies_.list_holders(catalog::BodyHolderKind::kProgram));
+  for (const ProgramUid& program : programs) {
     context_.shard.send_message(get_home_shard(view, program), encode_shard_message(InputsCheck{program}));
   }
   send_uploads_check({context_.shard.get_id(), names_.list_chunk_uploads()});
@@ -103,6 +99,7 @@ void CatalogShard::handle_uploads_check(UploadsCheck check) {
 void CatalogShard::handle_inputs_check(ShardId sender, const InputsCheck& check) {
   if (check.is_answer) {
     get_shared_items().get_reclaimer().forget_program(check.program);
+    bodies_.release_pins(check.program);
   } else if (programs_.contains(check.program) ? programs_.at(check.program).has_ended()
                                                : !is_record_absent(check.program)) {
     context_.shard.send_message(sender, encode_shard_message(InputsCheck{check.program, true}));

@@ -56,7 +56,8 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
       parts_(services.platform, shard, records),
       shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
       uploads_(shard, journal_, records),
-      names_(shared_items_.get_space(), uploads_, parts_, journal_, records),
+      bodies_(services, shard, shared_items_.get_space(), parts_, journal_, ended_programs_, records),
+      names_(shared_items_.get_space(), uploads_, parts_, bodies_, journal_, records),
       salvage_barrier_(journal_, shared_items_.get_space(), records),
       restorer_(context_.get_checkpoint_services(), *this, records, [this] { adopter_.handle_view_change(); }) {
   for (auto& [record, checkpoint_state] : load_programs(journal_, records)) {
@@ -201,6 +202,7 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                    }
                    ended_programs_.insert({end.program});
                    archiver_.cancel_upload(end.program);
+                   bodies_.release_pins(end.program);
                    get_shared_items().get_reclaimer().forget_program(end.program);
                    // The owner of a named item may hold the program's depth marks without having taken part in it.
                    for (const ShardId owner : get_shared_items().get_reclaimer().list_registered_owners()) {
@@ -323,6 +325,7 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         },
                         [&](catalog::CreateProgram& create) { responder(create_program(create)); },
                         [&](catalog::PutInput& put) { responder(put_input(put)); },
+                        [&](catalog::PinBody& pin) { bodies_.pin_body(std::move(pin), std::move(responder)); },
                         [&](catalog::GetModule& get) { responder(read_module(get.program)); },
                         [&](catalog::ListPrograms& list) { list_programs(*list.first_program, std::move(responder)); },
                         [&](catalog::ReportFailure& report) { responder(record_failure(std::move(report))); },

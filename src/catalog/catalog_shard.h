@@ -88,10 +88,11 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   PartTable parts_;
   SharedItems shared_items_;
   UploadTable uploads_;
+  PinnedBodies bodies_;
   NameTable names_;
   SalvageBarrier salvage_barrier_;
   std::map<ProgramUid, ProgramCoordinator> programs_;
-  InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items()};
+  InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items(), bodies_};
   ProgramAdopter adopter_{context_.get_checkpoint_services(), *this};
   ProgramRestorer restorer_;
   /// The replies that await a current view. A responder must not outlive the shard, so the membership holds none.

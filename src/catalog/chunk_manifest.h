@@ -4,17 +4,24 @@
 
 #include <optional>
 
+#include "base/appended_field.h"
 #include "base/codec.h"
 #include "base/hash.h"
 #include "task/item_id.h"
 
 namespace neap {
 
-/// The metadata of a named item whose value is stored in chunks.
+/// The metadata of a named item whose value is stored in chunks, or that is a data set.
 struct ChunkManifest {
   Uid upload_id;
   uint64_t byte_count = 0;
+  /// The item's value lists the files, and `upload_id` holds the pins of their bodies instead of naming chunks.
+  AppendedField<bool> is_data_set;
 };
+
+/// The sizes of an encoded ChunkManifest, without and with `is_data_set`.
+inline constexpr size_t kMinManifestBytes = sizeof(Uid) + sizeof(uint64_t);
+inline constexpr size_t kMaxManifestBytes = kMinManifestBytes + 1;
 
 /// Returns nothing for the empty metadata of an ordinary value.
 inline std::optional<ChunkManifest> parse_manifest(const std::string& metadata) {

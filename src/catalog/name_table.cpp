@@ -17,9 +17,14 @@ constexpr size_t kListPageSize = 4096;
 
 }  // namespace
 
-NameTable::NameTable(ItemSpace& items, UploadTable& uploads, PartTable& parts, RecordJournal& journal,
-                     const RecordMap& records)
-    : items_(items), uploads_(uploads), parts_(parts), journal_(journal), write_history_(journal, records) {
+NameTable::NameTable(ItemSpace& items, UploadTable& uploads, PartTable& parts, PinnedBodies& bodies,
+                     RecordJournal& journal, const RecordMap& records)
+    : items_(items),
+      uploads_(uploads),
+      parts_(parts),
+      bodies_(bodies),
+      journal_(journal),
+      write_history_(journal, records) {
   for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
     names_[key.substr(1)] = decode<NameEntry>(value);
   }
@@ -102,6 +107,9 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
   if (stays_sealed) {
     items_.seal_item(item);
   }
+  if (!name.starts_with(kReservedNamePrefix)) {
+    items_.identify_body(item);
+  }
   update_entry(name, item, metadata);
   return reply;
 }
@@ -117,6 +125,7 @@ catalog::Reply NameTable::open_upload(const catalog::OpenUpload& request) {
 }
 
 void NameTable::erase_chunks(const Uid& upload_id) {
+  bodies_.release_pins(upload_id);
   const std::string prefix = make_chunk_prefix(upload_id);
   for (auto entry = names_.lower_bound(prefix); entry != names_.end() && entry->first.starts_with(prefix);) {
     const std::string name = entry++->first;
@@ -125,7 +134,7 @@ void NameTable::erase_chunks(const Uid& upload_id) {
 }
 
 std::set<Uid> NameTable::list_chunk_uploads() const {
-  std::set<Uid> upload_ids;
+  std::set<Uid> upload_ids = bodies_.list_holders(catalog::BodyHolderKind::kDataSet);
   for (auto entry = names_.lower_bound(make_chunk_prefix({})); entry != names_.end(); ++entry) {
     const std::optional<Uid> upload_id = parse_chunk_name(entry->first);
     if (!upload_id) {

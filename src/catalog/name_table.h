@@ -5,6 +5,7 @@
 #include <set>
 
 #include "catalog/part_table.h"
+#include "catalog/pinned_bodies.h"
 #include "catalog/responder.h"
 #include "catalog/upload_table.h"
 #include "catalog/write_history.h"
@@ -16,16 +17,17 @@ namespace neap {
 /// a copy to answer a read, and ownership to apply a write, so the write commits together with its WriteHistory entry.
 class NameTable {
  public:
-  NameTable(ItemSpace& items, UploadTable& uploads, PartTable& parts, RecordJournal& journal, const RecordMap& records);
+  NameTable(ItemSpace& items, UploadTable& uploads, PartTable& parts, PinnedBodies& bodies, RecordJournal& journal,
+            const RecordMap& records);
 
   void put_item(const catalog::PutItem& request, Responder responder);
   void delete_item(const catalog::DeleteItem& request, Responder responder);
   void read_item(const catalog::GetItem& request, Responder responder);
   catalog::ItemList list_items(const std::string& start_after);
   catalog::Reply open_upload(const catalog::OpenUpload& request);
-  /// Deletes the chunks of an upload that are in this shard.
+  /// Deletes the chunks and the pins of an upload that are in this shard.
   void erase_chunks(const Uid& upload_id);
-  /// Returns the uploads with a chunk in this shard.
+  /// Returns the uploads with a chunk or a pin in this shard.
   std::set<Uid> list_chunk_uploads() const;
   /// Erases those of `upload_ids` that are open in this shard, or have their manifest in it.
   void erase_live_uploads(std::set<Uid>& upload_ids);
@@ -65,6 +67,7 @@ class NameTable {
   ItemSpace& items_;
   UploadTable& uploads_;
   PartTable& parts_;
+  PinnedBodies& bodies_;
   RecordJournal& journal_;
   WriteHistory write_history_;
   std::map<std::string, NameEntry> names_;

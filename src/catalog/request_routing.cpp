@@ -4,6 +4,8 @@
 
 #include "base/overloaded.h"
 #include "catalog/chunk_manifest.h"
+#include "memory/input_reference.h"
+#include "task/body_names.h"
 
 namespace neap {
 
@@ -15,12 +17,19 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
     }
   };
   const auto check_name = [&](const std::string& name) { check_size("the name", name.size(), 1, abi::kMaxNameBytes); };
+  const auto check_written_name = [&](const std::string& name) {
+    check_name(name);
+    error = name.starts_with(kBodyNamePrefix) ? "the name is that of a body, which cannot be written" : error;
+  };
   std::visit(
       Overloaded{[&](const catalog::PutItem& put) {
-                   check_name(put.name);
+                   check_written_name(put.name);
                    check_size("the value", put.value.size(), 0, abi::kMaxItemBytes);
-                   check_size("the metadata", put.metadata.size(), put.metadata.empty() ? 0 : sizeof(ChunkManifest),
-                              sizeof(ChunkManifest));
+                   check_size("the metadata", put.metadata.size(), put.metadata.empty() ? 0 : kMinManifestBytes,
+                              kMaxManifestBytes);
+                   if (put.metadata.size() == kMaxManifestBytes && static_cast<uint8_t>(put.metadata.back()) > 1) {
+                     error = "the metadata is not a manifest";
+                   }
                  },
                  [&](const catalog::PutPart& put) {
                    const auto& [value, offset, data] = put.part;
@@ -28,11 +37,19 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
                    check_size("the value", value.byte_count, 1, abi::kMaxItemBytes);
                  },
                  [&](const catalog::OpenUpload& upload) { check_name(upload.name); },
-                 [&](const catalog::DeleteItem& deletion) { check_name(deletion.name); },
+                 [&](const catalog::DeleteItem& deletion) { check_written_name(deletion.name); },
                  [&](const catalog::GetItem& get) { check_name(get.name); },
                  [&](const catalog::PutInput& put) {
                    check_size("the input key", put.key.size(), 0, abi::kMaxNameBytes);
                    check_size(put.key.empty() ? "the module" : "the input", put.value.size(), 0, abi::kMaxItemBytes);
+                 },
+                 [&](const catalog::PinBody& pin) {
+                   check_size("the body", std::max<size_t>(pin.value.size(), pin.uploadable_byte_count), 0,
+                              abi::kMaxItemBytes);
+                   if (const auto& input = pin.archived_input;
+                       input && (input->kind != ItemKind::kInput || Uid{input->high, input->low} != pin.holder)) {
+                     error = "archived_input is not an input of the holder";
+                   }
                  },
                  [&](const catalog::CreateProgram& create) {
                    size_t byte_count = 0;
@@ -86,6 +103,8 @@ ShardId get_request_shard(const catalog::Request& request) {
           return make_input_item_id(content.program, content.key).directory_shard;
         } else if constexpr (std::is_same_v<decltype(content), const catalog::GetModule&>) {
           return make_input_item_id(content.program, "").directory_shard;
+        } else if constexpr (requires { content.digest; }) {
+          return make_body_item_id(content.digest).directory_shard;
         } else if constexpr (requires { content.name; }) {
           return make_named_item_id(content.name).directory_shard;
         } else if constexpr (requires { content.program; }) {

@@ -2,7 +2,8 @@
 //
 // A client opens an upload in the catalog shard of the name, puts the chunks, and then puts the manifest, which is
 // accepted only while the upload is open and closes it. When an upload expires or a manifest is replaced, that shard
-// tells all catalog shards to delete the chunks. So a stored manifest never lacks a chunk.
+// tells all catalog shards to delete the chunks. So a stored manifest never lacks a chunk. The upload of a data set
+// has pins in PinnedBodies instead of chunks, and they end in the same way.
 #pragma once
 
 #include <map>

@@ -218,12 +218,26 @@ void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope&
       envelope.payload);
 }
 
+checkpoint::ObjectReceiver::DonorFinder CheckpointStore::exchange_donor(const std::optional<Sha256Digest>& sharing_key,
+                                                                        const Uid& program) {
+  Uid donor = program;
+  if (sharing_key) {
+    std::erase_if(donors_, [this](const auto& entry) { return !programs_.contains(entry.second); });
+    donor = std::exchange(donors_.try_emplace(*sharing_key, program).first->second, program);
+  }
+  return [this, donor] {
+    const auto files = programs_.find(donor);
+    return files == programs_.end() ? nullptr : &files->second;
+  };
+}
+
 void CheckpointStore::receive_object(SiteId sender, const Uid& program, const checkpoint::StoreRequest& request) {
   if (context_.membership.get_view().find_site(sender) == nullptr) {
     return;  // The local view is behind, and the sender repeats its request.
   }
   const ReceiverKey key(program, sender, request.root, request.label.number);
   checkpoint::BlockMap local_blocks;
+  checkpoint::ObjectReceiver::DonorFinder find_donor;
   if (!receivers_.contains(key)) {
     const auto has_same_object = [&](const auto& entry) {
       return std::get<Uid>(entry.first) == program && std::get<BlockId>(entry.first) == request.root;
@@ -234,6 +248,7 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
           sender, program,
           checkpoint::StoreReply{request.root, request.label.number, checkpoint::StoreReply::State::kRefused});
     }
+    find_donor = exchange_donor(request.replica_range.sharing_key, program);
     scan_replica_(request.replica_range, [&local_blocks](std::string_view /*key*/, const Message& value) {
       for (const Buffer& attachment : value.attachments) {
         for (const Buffer& block : checkpoint::slice_buffer(attachment)) {
@@ -244,6 +259,7 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
   }
   receivers_
       .try_emplace(key, context_, program, open_program(program), sender, request, std::move(local_blocks),
+                   std::move(find_donor),
                    [this, key, is_handover = request.is_handover] {
                      if (is_handover) {
                        send_retention_query(std::get<Uid>(key));

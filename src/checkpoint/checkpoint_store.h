@@ -63,6 +63,9 @@ class CheckpointStore {
   checkpoint::ProgramFiles& open_program(const Uid& program);
   void handle_envelope(SiteId sender, const checkpoint::Envelope& envelope);
   void receive_object(SiteId sender, const Uid& program, const checkpoint::StoreRequest& request);
+  /// Records `program` for the next object with `sharing_key`, and returns the finder of the previous one.
+  checkpoint::ObjectReceiver::DonorFinder exchange_donor(const std::optional<Sha256Digest>& sharing_key,
+                                                         const Uid& program);
   void serve_block(SiteId requester, const Uid& program, const BlockId& block);
   void send_retention_query(const Uid& program);
   void schedule_retention_queries();
@@ -73,6 +76,7 @@ class CheckpointStore {
   RetentionHandler retention_handler_;
   std::map<Uid, checkpoint::ProgramFiles> programs_;
   std::map<ReceiverKey, checkpoint::ObjectReceiver> receivers_;
+  std::map<Sha256Digest, Uid> donors_;  ///< By sharing key. The programs that have no files are erased lazily.
   Uid last_queried_result_;
   std::map<ShardId, TimePoint> move_due_times_;
   std::optional<checkpoint::FileHandover> handover_;

@@ -27,14 +27,25 @@ void ObjectDownload::fill_window() {
       accept_block(block, *contents);
       continue;
     }
-    if (requests_.empty()) {
-      start_timeout(kMinTimeout);
+    const auto handle_read = [this, block](const std::optional<Buffer>& contents) {
+      if (!has_ended_) {
+        contents&& compute_block_id(*contents) == block ? accept_block(block, *contents) : fetch_block(block);
+      }
+    };
+    if (!read_local_block(block, handle_read)) {
+      fetch_block(block);
     }
-    request_block(block);
   }
   if (window_bytes_ == 0) {
     end_download(true);
   }
+}
+
+void ObjectDownload::fetch_block(const BlockId& block) {
+  if (requests_.empty()) {
+    start_timeout(kMinTimeout);
+  }
+  request_block(block);
 }
 
 void ObjectDownload::request_block(const BlockId& block) {

@@ -4,6 +4,7 @@
 
 #include "checkpoint/object_blocks.h"
 #include "checkpoint/transfer.h"
+#include "platform/file_store.h"
 
 namespace neap::checkpoint {
 
@@ -20,6 +21,8 @@ class ObjectDownload : public Transfer {
   virtual bool may_have_moved() const { return false; }
   virtual bool is_block_needed(const BlockId& /*block*/) { return true; }
   virtual std::optional<Buffer> take_local_block(const BlockId& /*block*/) { return std::nullopt; }
+  /// Returns whether the local disk has the block under another name, and is reading it.
+  virtual bool read_local_block(const BlockId& /*block*/, FileStore::ReadHandler /*on_read*/) { return false; }
   /// The block stays in the window until finish_block() is called, which may be inside this call.
   virtual void handle_block(const BlockId& block, const Buffer& contents) = 0;
   /// Called once. It may destroy the download. `is_complete` is false if no holder has some block.
@@ -39,6 +42,7 @@ class ObjectDownload : public Transfer {
   };
 
   void fill_window();
+  void fetch_block(const BlockId& block);
   void request_block(const BlockId& block);
   /// Returns a live site that is not among the holders, or kNoSite.
   SiteId find_unasked_site() const;

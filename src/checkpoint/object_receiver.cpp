@@ -8,13 +8,15 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 }  // namespace
 
 ObjectReceiver::ObjectReceiver(SiteContext& context, const Uid& program, ProgramFiles& files, SiteId sender,
-                               const StoreRequest& request, BlockMap local_blocks, Callback on_end)
+                               const StoreRequest& request, BlockMap local_blocks, DonorFinder find_donor,
+                               Callback on_end)
     : ObjectDownload(context, program, {request.root, {sender}}),
       files_(files),
       lease_(std::make_shared<ProgramFiles::BlockLease>(files.lease_blocks())),
       sender_(sender),
       label_(request.label),
       local_blocks_(std::move(local_blocks)),
+      find_donor_(std::move(find_donor)),
       on_end_(std::move(on_end)) {}
 
 void ObjectReceiver::report_progress() {
@@ -28,6 +30,21 @@ void ObjectReceiver::report_progress() {
 std::optional<Buffer> ObjectReceiver::take_local_block(const BlockId& block) {
   const auto entry = local_blocks_.extract(block);
   return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
+bool ObjectReceiver::read_local_block(const BlockId& block, FileStore::ReadHandler on_read) {
+  ProgramFiles* donor = find_donor_();
+  if (donor == nullptr || !donor->has_block(block)) {
+    return false;
+  }
+  donor->read_block(
+      block, [token = std::weak_ptr(lease_), on_read = std::move(on_read)](std::optional<Buffer> contents) mutable {
+        if (!token.expired()) {
+          on_read(std::move(contents));
+        }
+      });
+  get_platform().reach_fault_point("checkpoint.block_copied");
+  return true;
 }
 
 FileStore::WriteHandler ObjectReceiver::make_write_handler(Callback on_synced) {

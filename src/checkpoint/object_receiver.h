@@ -6,12 +6,15 @@
 namespace neap::checkpoint {
 
 /// A holder's side of an ObjectUpload: writes the blocks that the disk lacks, and fetches only those that are not in
-/// `local_blocks` either.
+/// `local_blocks` or among a donor's files either.
 class ObjectReceiver final : public ObjectDownload {
  public:
+  /// Returns the files of another program that has an object with the same sharing key, or null.
+  using DonorFinder = std::function<ProgramFiles*()>;
+
   /// `on_end` must destroy the receiver.
   ObjectReceiver(SiteContext& context, const Uid& program, ProgramFiles& files, SiteId sender,
-                 const StoreRequest& request, BlockMap local_blocks, Callback on_end);
+                 const StoreRequest& request, BlockMap local_blocks, DonorFinder find_donor, Callback on_end);
 
   /// Answers a repetition of the request. The receiver ends if these stop.
   void report_progress();
@@ -19,6 +22,7 @@ class ObjectReceiver final : public ObjectDownload {
  private:
   bool is_block_needed(const BlockId& block) override { return !files_.has_block(block); }
   std::optional<Buffer> take_local_block(const BlockId& block) override;
+  bool read_local_block(const BlockId& block, FileStore::ReadHandler on_read) override;
   void handle_block(const BlockId& block, const Buffer& contents) override;
   void handle_end(bool is_complete) override;
   /// Returns a handler that does nothing once the receiver is destroyed.
@@ -32,6 +36,7 @@ class ObjectReceiver final : public ObjectDownload {
   SiteId sender_;
   ObjectLabel label_;
   BlockMap local_blocks_;
+  DonorFinder find_donor_;
   Callback on_end_;
   Timer expiry_timer_{get_platform().loop};
 };

@@ -20,6 +20,9 @@ struct ObjectLabel {
 struct ReplicaRange {
   ShardId shard = kNoShard;
   std::string key_prefix;
+  /// Equal for the objects of different programs whose large buffers have the same SHA-256 digests. A holder of one
+  /// copies the blocks of the next from its own disk.
+  std::optional<Sha256Digest> sharing_key;
 };
 
 struct StoreRequest {

@@ -18,6 +18,7 @@
 #include "cli/submission_options.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_size.h"
+#include "parameters/body_store.h"
 #include "parameters/table.h"
 #include "platform/real/tcp_socket.h"
 #include "supervisor/local_time_zone.h"
@@ -46,6 +47,8 @@ struct Invocation {
   LocalOptions local;
   std::string operand;  ///< An item name, a program id or a site address.
   std::string input_path;
+  std::optional<std::string> data_set_directory;
+  std::optional<std::string> listed_data_set;
   ExitCode exit_code = ExitCode::kSuccess;
 };
 
@@ -147,6 +150,12 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
           ->type_name("SIZE")
           ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
           ->check(make_range_validator(kMinMemoryCapBytes, 0x1p50)),
+      command
+          .add_option("--cache-size", parameters::body_store_disk_bytes,
+                      "Disk quota of cached items and inputs (default: 16G)")
+          ->type_name("SIZE")
+          ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+          ->check(make_range_validator(0, 0x1p46)),
       command.add_option("--zone", site.zone, "Failure domain; a shard's replicas go to different zones"),
       command.add_flag("--always-on", site.is_always_on, "Prefer the site as a voter"),
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")
@@ -323,6 +332,9 @@ void add_submission_options(CLI::App& command, Submission& submission) {
   const auto set_inputs = [&](const std::vector<std::string>& texts) {
     std::ranges::transform(texts, std::back_inserter(submission.inputs), parse_input);
   };
+  const auto set_data_sets = [&](const std::vector<std::string>& texts) {
+    std::ranges::transform(texts, std::back_inserter(submission.data_sets), parse_data_set);
+  };
   command.add_option("MODULE", submission.module_path, "The program's shared object")->required();
   command.add_option("--name", submission.name, "Name in listings (default: the module's)");
   command.add_flag("--durable", submission.is_durable, "Keep all state on two disks; required to write named items");
@@ -333,6 +345,11 @@ void add_submission_options(CLI::App& command, Submission& submission) {
                                            "1h30m or 2027-01-31T06:00; earliest runs first");
   command.add_option_function<std::vector<std::string>>("--input", set_inputs, "A file that the program reads by key")
       ->type_name("KEY=FILE")
+      ->allow_extra_args(false);
+  command
+      .add_option_function<std::vector<std::string>>("--data-set", set_data_sets,
+                                                     "A stored data set as it is now, or the files of DIR")
+      ->type_name("NAME[=DIR]")
       ->allow_extra_args(false);
   command.footer("Arguments after -- go to the program.");
 }
@@ -383,16 +400,24 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
 void add_item_commands(CLI::App& app, Invocation& invocation) {
   ClientOptions& client = invocation.client;
   std::string& name = invocation.operand;
-  CLI::App& put = add_client_command(app, client, "put", "Create or overwrite a named item",
+  CLI::App& put = add_client_command(app, client, "put", "Create or overwrite a named item or a data set",
                                      [&] { put_item(client, name, invocation.input_path); });
-  CLI::App& get = add_client_command(app, client, "get", "Print a named item", [&] { print_item(client, name); });
-  CLI::App& erase =
-      add_client_command(app, client, "delete", "Delete a named item", [&] { delete_item(client, name); });
+  CLI::App& get = add_client_command(app, client, "get", "Print a named item, or write the files of a data set", [&] {
+    invocation.data_set_directory ? write_data_set(client, name, *invocation.data_set_directory)
+                                  : print_item(client, name);
+  });
+  CLI::App& erase = add_client_command(app, client, "delete", "Delete a named item or a data set",
+                                       [&] { delete_item(client, name); });
   for (CLI::App* command : {&put, &get, &erase}) {
     command->add_option("NAME", name, "The item's name")->required();
   }
-  put.add_option("FILE", invocation.input_path, "The value; - is stdin")->required();
-  add_client_command(app, client, "list", "List the named items", [&] { list_items(client); });
+  put.add_option("FILE", invocation.input_path, "The value; - is stdin, and a directory becomes a data set")
+      ->required();
+  get.add_option("--output-dir", invocation.data_set_directory, "A new or empty directory for the files of a data set")
+      ->type_name("DIR");
+  add_client_command(app, client, "list", "List the named items, or the files of a data set", [&] {
+    invocation.listed_data_set ? list_data_set(client, *invocation.listed_data_set) : list_items(client);
+  }).add_option("NAME", invocation.listed_data_set, "A data set");
 }
 
 void add_status_commands(CLI::App& app, Invocation& invocation) {

@@ -1,5 +1,6 @@
 #include "cli/program_commands.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
@@ -127,16 +128,49 @@ std::vector<std::string> request_explanation(const ConnectOptions& options, cons
   }
 }
 
+/// The local runtime has no stored data sets, so it gets copies of the cluster's.
+std::string submit_locally(Client& local_client, const ConnectOptions& connection, Submission submission) {
+  std::string temporary_directory;
+  const absl::Cleanup remove_copies = [&temporary_directory] {
+    std::error_code ignored;
+    std::filesystem::remove_all(temporary_directory, ignored);
+  };
+  for (size_t index = 0; index < submission.data_sets.size(); ++index) {
+    DataSetBinding& data_set = submission.data_sets[index];
+    if (!data_set.directory.empty()) {
+      continue;
+    }
+    if (temporary_directory.empty()) {
+      std::string path = std::filesystem::temp_directory_path() / "neap-data-XXXXXX";
+      if (::mkdtemp(path.data()) == nullptr) {
+        throw std::system_error(errno, std::generic_category(), "cannot create " + path);
+      }
+      temporary_directory = path;
+    }
+    data_set.directory = std::filesystem::path(temporary_directory) / std::to_string(index);
+    try {
+      Client::connect(connection).get_data_set(data_set.name, data_set.directory);
+    } catch (const ClientError& error) {
+      throw ClientError(
+          error.get_code(),
+          fmt::format("cannot copy data set '{0}' from the cluster: {1}; --data-set {0}=DIR needs no cluster",
+                      data_set.name, error.what()));
+    }
+    throw_if_interrupted();
+  }
+  return submit_unless_interrupted(local_client, std::move(submission));
+}
+
 }  // namespace
 
 ExitCode run_program(const ClientOptions& options, const Submission& submission,
                      const std::optional<LocalOptions>& local) {
   Client client = local ? Client::start_local(*local) : Client::connect(options.connection);
   catch_interrupt(SIGINT);
-  const std::string program_id = submit_unless_interrupted(client, submission);
   if (local) {
-    return wait_and_print_output(client, options, program_id);
+    return wait_and_print_output(client, options, submit_locally(client, options.connection, submission));
   }
+  const std::string program_id = submit_unless_interrupted(client, submission);
   try {
     if (is_interrupted()) {
       client.cancel_program(program_id);

@@ -45,4 +45,19 @@ SubmissionInput parse_input(const std::string& text) {
   return {.key = text.substr(0, separator), .produce_value = [path] { return read_file(path, abi::kMaxItemBytes); }};
 }
 
+DataSetBinding parse_data_set(const std::string& text) {
+  const size_t separator = text.find('=');
+  if (text.empty() || separator == 0 || separator == text.size() - 1) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--data-set: expected NAME or NAME=DIR, got '{}'", text));
+  }
+  if (separator == std::string::npos) {
+    return {text};
+  }
+  const std::string directory = text.substr(separator + 1);
+  if (std::error_code ignored; !std::filesystem::is_directory(directory, ignored)) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--data-set: '{}' is not a directory", directory));
+  }
+  return {text.substr(0, separator), directory};
+}
+
 }  // namespace neap::cli

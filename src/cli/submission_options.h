@@ -12,4 +12,7 @@ absl::Time parse_deadline(const std::string& text, absl::Time now, absl::TimeZon
 /// Accepts "KEY=FILE". The file must exist, and is read during the upload.
 SubmissionInput parse_input(const std::string& text);
 
+/// Accepts "NAME" and "NAME=DIR".
+DataSetBinding parse_data_set(const std::string& text);
+
 }  // namespace neap::cli

@@ -27,7 +27,7 @@ bool is_mutation(const Request& request) {
   return std::holds_alternative<client_protocol::LeaveCluster>(request) ||
          is_catalog_request_of<catalog::PutItem, catalog::DeleteItem, catalog::OpenUpload, catalog::CreateProgram,
                                catalog::PutInput, catalog::StartProgram, catalog::CancelProgram, catalog::RemoveProgram,
-                               catalog::ReportFailure>(request);
+                               catalog::ReportFailure, catalog::PinBody>(request);
 }
 
 /// Returns the name and the id of an item write, or null pointers.

@@ -26,14 +26,6 @@ std::string get_chunk_name(const ChunkManifest& manifest, uint64_t index) {
   return make_chunk_prefix(manifest.upload_id) + std::to_string(index);
 }
 
-void check_item_name(std::string_view name) {
-  check_name_length("item name", name);
-  if (name.starts_with(kReservedNamePrefix)) {
-    throw ClientError(Code::kInvalid,
-                      fmt::format("item name '{}' has the reserved prefix '{}'", name, kReservedNamePrefix));
-  }
-}
-
 /// Ignores errors: the cluster deletes the remaining chunks when the upload expires.
 void delete_chunks(RequestChannel& channel, const ChunkManifest& manifest) {
   std::vector<ReplyFuture> deletions;
@@ -77,51 +69,15 @@ ChunkManifest upload_chunks(RequestChannel& channel, Buffer head, Buffer next_ch
 /// Stores a value of up to abi::kMaxItemBytes.
 void put_plain_value(RequestChannel& channel, const std::string& name, std::string_view value, const Uid& upload_id) {
   if (value.size() >= kMinPartedItemBytes) {
-    const catalog::PutItem put{.name = name,
-                               .parted_value = upload_parts(channel, make_named_item_id(name), value, upload_id)};
+    const catalog::PutItem put{
+        .name = name,
+        .parted_value = upload_parts(channel, make_named_item_id(name),
+                                     Buffer::borrow_from(std::as_bytes(std::span(value))), upload_id)};
     if (await_optional_result<catalog::WriteReply>(channel.start_request(put))) {
       return;
     }
   }
   channel.run_request<catalog::WriteReply>(catalog::PutItem{.name = name, .value = Buffer::copy_from(value)});
-}
-
-/// Reads a large value in ranges, since a site forwards only whole replies: the transfers to and from it then overlap.
-/// If the item changes meanwhile, it reads the value in one request.
-catalog::ItemReply download_item(RequestChannel& channel, const std::string& name) {
-  auto item = channel.run_request<catalog::ItemReply>(catalog::GetItem{name, 0, kRangeBytes});
-  if (item.value.size() >= item.byte_count) {
-    return item;
-  }
-  Buffer value = Buffer::allocate(item.byte_count);
-  std::byte* end = std::ranges::copy(item.value.as_span(), value.get_mutable_data()).out;
-  std::deque<ReplyFuture> downloads;
-  for (uint64_t offset = kRangeBytes; offset < item.byte_count || !downloads.empty(); downloads.pop_front()) {
-    for (; offset < item.byte_count && downloads.size() < kReadAheadRangeCount; offset += kRangeBytes) {
-      downloads.push_back(channel.start_request(catalog::GetItem{name, offset, kRangeBytes}));
-    }
-    const std::optional<catalog::ItemReply> range =
-        await_optional_result<catalog::ItemReply>(std::move(downloads.front()));
-    if (!range || range->version != item.version) {
-      return channel.run_request<catalog::ItemReply>(catalog::GetItem{name});
-    }
-    end = std::ranges::copy(range->value.as_span(), end).out;
-  }
-  item.value = std::move(value);
-  return item;
-}
-
-/// Waits for the reply to a GetItem. Returns nothing if the item is absent or lost, and sets `is_lost` for the latter.
-std::optional<catalog::ItemReply> await_item(ReplyFuture future, bool& is_lost) {
-  try {
-    return await_optional_result<catalog::ItemReply>(std::move(future));
-  } catch (const ClientError& error) {
-    if (error.get_code() != Code::kLost) {
-      throw;
-    }
-    is_lost = true;
-    return std::nullopt;
-  }
 }
 
 ReplyFuture start_lookup(RequestChannel& channel, const std::string& name) {
@@ -157,11 +113,16 @@ bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, Val
   return true;
 }
 
+NamedItemInfo describe_stored_item(const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
+  const ChunkManifest manifest = parse_manifest(metadata).value_or(ChunkManifest{.byte_count = stored_byte_count});
+  return {name, manifest.byte_count, *manifest.is_data_set};
+}
+
 void append_list_page(RequestChannel& channel, const catalog::ItemList& page, std::vector<NamedItemInfo>& items) {
   const auto append_item = [&](const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
     const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
-    if (!manifest || !has_lost_chunk(channel, *manifest, *page.emptied_shards)) {
-      items.push_back({name, manifest ? manifest->byte_count : stored_byte_count});
+    if (!manifest || *manifest->is_data_set || !has_lost_chunk(channel, *manifest, *page.emptied_shards)) {
+      items.push_back(describe_stored_item(name, stored_byte_count, metadata));
     }
   };
   std::vector<std::pair<std::string, ReplyFuture>> lookups;
@@ -195,8 +156,53 @@ struct StringSink final : ValueSink {
 
 }  // namespace
 
+void check_unreserved_name(std::string_view name) {
+  check_name_length("item name", name);
+  if (name.starts_with(kReservedNamePrefix)) {
+    throw ClientError(Code::kInvalid,
+                      fmt::format("item name '{}' has the reserved prefix '{}'", name, kReservedNamePrefix));
+  }
+}
+
+// Reads a large value in ranges, since a site forwards only whole replies: the transfers to and from it then overlap.
+// If the item changes meanwhile, it reads the value in one request.
+catalog::ItemReply download_item(RequestChannel& channel, const std::string& name) {
+  auto item = channel.run_request<catalog::ItemReply>(catalog::GetItem{name, 0, kRangeBytes});
+  if (item.value.size() >= item.byte_count) {
+    return item;
+  }
+  Buffer value = Buffer::allocate(item.byte_count);
+  std::byte* end = std::ranges::copy(item.value.as_span(), value.get_mutable_data()).out;
+  std::deque<ReplyFuture> downloads;
+  for (uint64_t offset = kRangeBytes; offset < item.byte_count || !downloads.empty(); downloads.pop_front()) {
+    for (; offset < item.byte_count && downloads.size() < kReadAheadRangeCount; offset += kRangeBytes) {
+      downloads.push_back(channel.start_request(catalog::GetItem{name, offset, kRangeBytes}));
+    }
+    const std::optional<catalog::ItemReply> range =
+        await_optional_result<catalog::ItemReply>(std::move(downloads.front()));
+    if (!range || range->version != item.version) {
+      return channel.run_request<catalog::ItemReply>(catalog::GetItem{name});
+    }
+    end = std::ranges::copy(range->value.as_span(), end).out;
+  }
+  item.value = std::move(value);
+  return item;
+}
+
+std::optional<catalog::ItemReply> await_item(ReplyFuture future, bool& is_lost) {
+  try {
+    return await_optional_result<catalog::ItemReply>(std::move(future));
+  } catch (const ClientError& error) {
+    if (error.get_code() != Code::kLost) {
+      throw;
+    }
+    is_lost = true;
+    return std::nullopt;
+  }
+}
+
 void put_item(RequestChannel& channel, std::string_view name, const ValueSource& source, const Uid& upload_id) {
-  check_item_name(name);
+  check_unreserved_name(name);
   Buffer head = source(abi::kMaxItemBytes);
   Buffer next_chunk = head.size() == abi::kMaxItemBytes ? source(kItemChunkBytes) : Buffer();
   if (next_chunk.empty()) {
@@ -210,7 +216,7 @@ void put_item(RequestChannel& channel, std::string_view name, const ValueSource&
 }
 
 void put_item(RequestChannel& channel, std::string_view name, std::string_view value, const Uid& upload_id) {
-  check_item_name(name);
+  check_unreserved_name(name);
   if (value.size() <= abi::kMaxItemBytes) {
     put_plain_value(channel, std::string(name), value, upload_id);
     return;
@@ -224,7 +230,7 @@ void put_item(RequestChannel& channel, std::string_view name, std::string_view v
 }
 
 void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
-  check_item_name(name);
+  check_unreserved_name(name);
   std::optional<Uid> incomplete_upload_id;
   bool is_chunk_lost = false;
   std::optional<TimePoint> first_retry_time;
@@ -235,6 +241,11 @@ void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
       sink.begin_value(item.value.size());
       sink.append_part(item.value.as_string_view());
       return;
+    }
+    if (*manifest->is_data_set) {
+      throw ClientError(
+          Code::kInvalid,
+          fmt::format("item '{}' is a data set: get it with --output-dir (get_data_set in the library)", name));
     }
     if (manifest->upload_id == incomplete_upload_id && is_chunk_lost) {
       throw ClientError(Code::kLost, fmt::format("item '{}' was lost in a recovery: put or delete it", name));
@@ -258,8 +269,14 @@ std::string get_item(RequestChannel& channel, std::string_view name) {
   return std::move(sink.value);
 }
 
+std::optional<NamedItemInfo> find_item(RequestChannel& channel, std::string_view name) {
+  check_unreserved_name(name);
+  const auto item = await_optional_result<catalog::ItemReply>(start_lookup(channel, std::string(name)));
+  return item ? std::optional(describe_stored_item(std::string(name), item->byte_count, item->metadata)) : std::nullopt;
+}
+
 bool delete_item(RequestChannel& channel, std::string_view name) {
-  check_item_name(name);
+  check_unreserved_name(name);
   return channel.run_request<catalog::WriteReply>(catalog::DeleteItem{std::string(name)}).did_exist;
 }
 

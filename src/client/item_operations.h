@@ -31,7 +31,14 @@ void put_item(RequestChannel& channel, std::string_view name, const ValueSource&
 void put_item(RequestChannel& channel, std::string_view name, std::string_view value, const Uid& upload_id);
 void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink);
 std::string get_item(RequestChannel& channel, std::string_view name);
+std::optional<NamedItemInfo> find_item(RequestChannel& channel, std::string_view name);
 bool delete_item(RequestChannel& channel, std::string_view name);
 std::vector<NamedItemInfo> list_items(RequestChannel& channel);
+
+void check_unreserved_name(std::string_view name);
+/// Returns the stored value and metadata of `name`.
+catalog::ItemReply download_item(RequestChannel& channel, const std::string& name);
+/// Waits for the reply to a GetItem. Returns nothing if the item is absent or lost, and sets `is_lost` for the latter.
+std::optional<catalog::ItemReply> await_item(ReplyFuture future, bool& is_lost);
 
 }  // namespace neap

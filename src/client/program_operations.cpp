@@ -5,11 +5,11 @@
 
 #include <algorithm>
 #include <fstream>
-#include <future>
 #include <set>
 
+#include "client/data_set_operations.h"
+#include "client/input_upload.h"
 #include "client/shard_listing.h"
-#include "memory/input_packing.h"
 #include "worker/inspection/module_inspection.h"
 
 namespace neap {
@@ -24,19 +24,8 @@ constexpr Duration kMaxProgressInterval = std::chrono::seconds(2);
 constexpr Duration kLongPollInterval = std::chrono::seconds(5);
 /// The time that the last poll of a wait gets for its answer, beyond the wait's timeout.
 constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
-/// Smaller inputs overlap each other well enough.
-constexpr size_t kMinPartedInputBytes = size_t{8} << 20;
-/// One thread packs about as fast as a link of 1 Gbit/s sends.
-constexpr size_t kPackingThreadCount = 4;
 
 static_assert(WorkDeclaration::kMaxPartCount == catalog::kMaxDeclaredPartCount);
-
-void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {
-  if (byte_count > max_byte_count) {
-    throw ClientError(Code::kInvalid,
-                      fmt::format("{} has {} bytes, more than the limit of {}", subject, byte_count, max_byte_count));
-  }
-}
 
 void check_submission(const Submission& submission) {
   check_size("the program name", submission.name.size(), abi::kMaxNameBytes);
@@ -55,6 +44,13 @@ void check_submission(const Submission& submission) {
       throw ClientError(Code::kInvalid, fmt::format("input key '{}' occurs twice", input.key));
     }
   }
+  std::set<std::string_view> names;
+  for (const DataSetBinding& data_set : submission.data_sets) {
+    check_data_set_name(data_set.name);
+    if (!names.insert(data_set.name).second) {
+      throw ClientError(Code::kInvalid, fmt::format("data set '{}' occurs twice", data_set.name));
+    }
+  }
 }
 
 catalog::ProgramSpec make_program_spec(const Buffer& module_code, const Submission& submission) {
@@ -63,58 +59,6 @@ catalog::ProgramSpec make_program_spec(const Buffer& module_code, const Submissi
           .arguments = submission.arguments,
           .is_durable = submission.is_durable,
           .deadline_unix_ms = submission.deadline ? submission.deadline->time_since_epoch() / milliseconds(1) : 0};
-}
-
-/// Returns false if the parts have expired, so that the input must be sent whole.
-bool upload_parted_input(RequestChannel& channel, const ProgramUid& program, const std::string& key,
-                         std::string_view value) {
-  const Uid value_id = derive_uid(program, hash_text(key).low);
-  const PartedValue parts = upload_parts(channel, make_input_item_id(program, key), value, value_id);
-  UploadPipeline pipeline(channel);
-  pipeline.start_upload(catalog::PutInput{.program = program, .key = key, .parted_value = parts}, 0);
-  const auto finish_upload = [&pipeline]() -> client_protocol::Reply {
-    pipeline.finish_uploads();
-    return catalog::Done{};
-  };
-  return await_optional_result<catalog::Done>(finish_upload).has_value();
-}
-
-std::set<ShardId> list_input_shards(const ProgramUid& program, const std::vector<SubmissionInput>& inputs) {
-  std::set<ShardId> shards{make_input_item_id(program, "").directory_shard};
-  for (const SubmissionInput& input : inputs) {
-    shards.insert(make_input_item_id(program, input.key).directory_shard);
-  }
-  return shards;
-}
-
-void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
-                   const std::vector<SubmissionInput>& inputs) {
-  UploadPipeline pipeline(channel);
-  pipeline.start_upload(catalog::PutInput{program, "", module_code}, module_code.size());
-  std::deque<std::pair<std::string, std::future<std::string>>> pending_bodies;
-  const auto upload_pending_bodies = [&](size_t remaining_count) {
-    for (; pending_bodies.size() > remaining_count; pending_bodies.pop_front()) {
-      const std::string& key = pending_bodies.front().first;
-      const std::string body = pending_bodies.front().second.get();
-      if (body.size() < kMinPartedInputBytes || !upload_parted_input(channel, program, key, body)) {
-        pipeline.start_upload(catalog::PutInput{program, key, Buffer::copy_from(body)}, body.size());
-      }
-    }
-  };
-  for (const SubmissionInput& input : inputs) {
-    std::string value = input.produce_value ? input.produce_value() : input.value;
-    check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
-    auto make_body = [id = make_input_item_id(program, input.key), &input, value = std::move(value)]() mutable {
-      const std::optional<Buffer> packed = pack_input(id, value, input.row_length);
-      return packed ? std::string(packed->as_string_view()) : std::move(value);
-    };
-    const bool is_raster = input.row_length > 0;
-    pending_bodies.emplace_back(
-        input.key, std::async(is_raster ? std::launch::async : std::launch::deferred, std::move(make_body)));
-    upload_pending_bodies(is_raster ? kPackingThreadCount - 1 : 0);
-  }
-  upload_pending_bodies(0);
-  pipeline.finish_uploads();
 }
 
 /// Ignores errors: a program that was never started does not run.
@@ -184,13 +128,13 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
   catalog::StartProgram start{program};
   const TimePoint upload_start_time = channel.get_time();
   try {
-    upload_inputs(channel, program, module_code, submission.inputs);
+    std::set<ShardId> input_shards = upload_inputs(channel, program, module_code, submission);
     WorkDeclaration work = declare_work ? declare_work() : WorkDeclaration{};
     if (work.round_counts.size() > WorkDeclaration::kMaxPartCount) {
       throw ClientError(Code::kInvalid, fmt::format("round_counts has {} elements, but the limit is {}",
                                                     work.round_counts.size(), WorkDeclaration::kMaxPartCount));
     }
-    start = {program, work.total_units, std::move(work.round_counts), list_input_shards(program, submission.inputs)};
+    start = {program, work.total_units, std::move(work.round_counts), std::move(input_shards)};
   } catch (...) {
     discard_submission(channel, program);
     throw;

@@ -45,13 +45,13 @@ void UploadPipeline::finish_oldest_upload() {
   }
 }
 
-PartedValue upload_parts(RequestChannel& channel, const ItemId& item, std::string_view value, const Uid& value_id) {
+PartedValue upload_parts(RequestChannel& channel, const ItemId& item, const Buffer& value, const Uid& value_id) {
   const PartedValue parted_value{value_id, value.size()};
   UploadPipeline pipeline(channel);
   for (size_t offset = 0; offset < value.size(); offset += kPartBytes) {
     // The window starts small, since the first parts may take the slower route through the gateway.
     pipeline.finish_uploads(kInitialPartCount + offset / kPartBytes / 4);
-    const Buffer data = Buffer::copy_from(value.substr(offset, kPartBytes));
+    const Buffer data = value.get_slice(offset, std::min(kPartBytes, value.size() - offset)).clone_storage();
     pipeline.start_upload(catalog::PutPart{item.directory_shard, {parted_value, offset, data}}, data.size());
   }
   pipeline.finish_uploads();

@@ -70,7 +70,8 @@ class UploadPipeline {
 inline constexpr size_t kPartBytes = size_t{256} << 10;
 
 /// Saves `value` in the catalog shard of `item`, for a write that names the result. `value_id` is random.
-PartedValue upload_parts(RequestChannel& channel, const ItemId& item, std::string_view value, const Uid& value_id);
+/// `value` may be borrowed.
+PartedValue upload_parts(RequestChannel& channel, const ItemId& item, const Buffer& value, const Uid& value_id);
 
 /// Waits for `future`. Returns nothing if the reply is kNotFound, and throws ClientError for any other error.
 template <class Result>

@@ -29,7 +29,7 @@ void BodyExchangeContext::send_message(SiteId receiver, Priority priority, const
 }
 
 BodyDownload::BodyDownload(BodyExchangeContext& context, const ChunkedBody& body, const BodySources& sources,
-                           ShardId owner, std::optional<BodySlice> slice)
+                           ShardId owner, std::optional<BodySlice> slice, ShardId reader)
     : context_(context),
       loop_(context.platform.loop),
       body_(body),
@@ -46,6 +46,10 @@ BodyDownload::BodyDownload(BodyExchangeContext& context, const ChunkedBody& body
     if (uses_holders && shard != owner && find_site(shard) != find_site(owner)) {
       holders_.push_back({shard, slice ? kMaxHolderMissCount : 0});
     }
+  }
+  // A smaller body takes less time than the connection to another site.
+  if (holders_.empty() && body.get_chunk_count() > 1) {
+    first_reader_ = reader;
   }
   queue_position_ = context_.queued_downloads.insert(context_.queued_downloads.end(), this);
   // An input spreads along a tree of its readers, which a queued download would hold up.
@@ -88,6 +92,7 @@ void BodyDownload::release_reservation() {
 void BodyDownload::handle_chunk(uint32_t index) {
   ++context_.received_chunk_count;
   has_recent_chunk_ = true;
+  first_reader_ = kNoShard;
   if (const auto request = requests_.find(index); request != requests_.end()) {
     request->second.source->miss_count = 0;
     requests_.erase(request);
@@ -112,6 +117,20 @@ void BodyDownload::handle_miss(SiteId sender, uint32_t index) {
     }
     request_chunks();
   }
+}
+
+void BodyDownload::handle_redirect(SiteId sender, const ChunkRedirect& redirect) {
+  const auto request = requests_.find(redirect.chunk.index);
+  if (request == requests_.end() || request->second.site != sender) {
+    return;
+  }
+  requests_.erase(request);
+  if (std::exchange(first_reader_, kNoShard) != kNoShard) {
+    // Its program may have ended, so it gets one try.
+    holders_.push_back({redirect.holder, kMaxHolderMissCount});
+    context_.platform.reach_fault_point("body.redirected");
+  }
+  request_chunks();
 }
 
 void BodyDownload::handle_probe_reply(SiteId sender) {
@@ -155,7 +174,7 @@ void BodyDownload::request_chunks() {
     }
     const SiteId site = find_site(source->shard);
     requests_[index] = {source, site, loop_.get_time()};
-    context_.send_message(site, Priority::kControl, ChunkRequest{{body_.get_version(), index, slice_}});
+    context_.send_message(site, Priority::kControl, ChunkRequest{{body_.get_version(), index, slice_}, first_reader_});
   }
 }
 

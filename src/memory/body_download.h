@@ -32,8 +32,9 @@ struct BodyExchangeContext {
 /// of bodies would queue ahead of the site's other messages, and all bodies would be complete only at the end.
 class BodyDownload {
  public:
+  /// `reader` is the local shard that needs the body, if the readers of other programs may share it.
   BodyDownload(BodyExchangeContext& context, const ChunkedBody& body, const BodySources& sources, ShardId owner,
-               std::optional<BodySlice> slice);
+               std::optional<BodySlice> slice, ShardId reader = kNoShard);
   BodyDownload(const BodyDownload&) = delete;
   BodyDownload& operator=(const BodyDownload&) = delete;
   ~BodyDownload();
@@ -49,6 +50,7 @@ class BodyDownload {
   void handle_chunk(uint32_t index);
   void handle_corrupt_chunk(SiteId sender, uint32_t index);
   void handle_miss(SiteId sender, uint32_t index);
+  void handle_redirect(SiteId sender, const ChunkRedirect& redirect);
   void handle_probe_reply(SiteId sender);
   void handle_interruption(SiteId peer);
 
@@ -90,7 +92,8 @@ class BodyDownload {
   uint32_t rank_;
   std::list<Source> holders_;  ///< In order of preference.
   Source owner_;
-  Requests requests_;  ///< By chunk index.
+  ShardId first_reader_ = kNoShard;  ///< See ChunkRequest. The first chunk or redirect clears it.
+  Requests requests_;                ///< By chunk index.
   std::optional<std::list<BodyDownload*>::iterator> queue_position_;
   size_t reserved_bytes_ = 0;
   bool has_recent_chunk_ = false;

@@ -33,8 +33,14 @@ const Buffer* BodyExchange::Handle::get_body() const {
   return entry_.body.is_complete() ? &entry_.body.get_buffer() : nullptr;
 }
 
-BodyExchange::BodyExchange(Platform& platform, const Membership& membership, Messenger& messenger)
-    : context_{platform, membership, messenger} {
+void BodyExchange::Handle::cache_body() {
+  if (entry_.body.is_complete() && std::exchange(entry_.is_uncached, false)) {
+    exchange_.store_.add_unnamed_body(entry_.body.get_buffer());
+  }
+}
+
+BodyExchange::BodyExchange(Platform& platform, const Membership& membership, Messenger& messenger, BodyStore& store)
+    : context_{platform, membership, messenger}, store_(store) {
   messenger.set_message_handler(Service::kBody, [this](const ProcessId& sender, const Message& message) {
     handle_message(sender.site, decode<BodyMessage>(message));
   });
@@ -62,14 +68,68 @@ std::unique_ptr<BodyExchange::Handle> BodyExchange::fetch_body(const Uid& versio
                                                                std::optional<BodySlice> slice) {
   auto handle =
       std::make_unique<Handle>(*this, version, size, Subscription{std::move(on_complete), std::move(on_damaged)});
-  if (Entry& entry = handle->entry_; entry.download) {
-    entry.download->set_owner(owner);
-  } else if (!entry.body.is_complete()) {
-    entry.download = std::make_unique<BodyDownload>(context_, entry.body, sources, owner, slice);
-  } else if (!entry.body.get_buffer().is_intact()) {
-    report_damage(entry);  // Otherwise another shard could keep supplying the damaged body to the caller.
-  }
+  request_body(handle->entry_, sources, owner, slice);
   return handle;
+}
+
+std::unique_ptr<BodyExchange::Handle> BodyExchange::fetch_cacheable_body(const Uid& version, uint32_t size,
+                                                                         const Sha256Digest& digest,
+                                                                         const BodySources& sources, ShardId owner,
+                                                                         ShardId reader, Callback on_complete,
+                                                                         Callback on_damaged) {
+  auto handle =
+      std::make_unique<Handle>(*this, version, size, Subscription{std::move(on_complete), std::move(on_damaged)});
+  handle->entry_.digest = digest;
+  handle->entry_.reader = reader;
+  request_body(handle->entry_, sources, owner, std::nullopt);
+  pin_body(handle->entry_);
+  return handle;
+}
+
+void BodyExchange::request_body(Entry& entry, const BodySources& sources, ShardId owner,
+                                const std::optional<BodySlice>& slice) {
+  entry.owner = owner;
+  if (entry.download) {
+    entry.download->set_owner(owner);
+  } else if (entry.body.is_complete()) {
+    if (!entry.body.get_buffer().is_intact()) {
+      report_damage(entry);  // Otherwise another shard could keep supplying the damaged body to the caller.
+    }
+  } else if (!entry.load) {
+    entry.is_uncached = true;
+    if (!entry.digest || !request_cached_body(entry, *entry.digest, sources)) {
+      entry.download = std::make_unique<BodyDownload>(context_, entry.body, sources, owner, slice, entry.reader);
+    }
+  }
+}
+
+bool BodyExchange::request_cached_body(Entry& entry, const Sha256Digest& digest, const BodySources& sources) {
+  const auto accept_body = [&entry](const std::optional<Buffer>& body) {
+    const bool is_accepted = body && body->size() == entry.body.get_size();
+    if (is_accepted) {
+      entry.body = ChunkedBody(entry.body.get_version(), *body);
+    }
+    return is_accepted;
+  };
+  if (accept_body(store_.find_body(digest))) {
+    return true;
+  }
+  entry.load = store_.load_body(digest, [this, &entry, sources, accept_body](const std::optional<Buffer>& body) {
+    entry.load.reset();
+    if (accept_body(body)) {
+      publish_progress(entry);
+    } else {
+      entry.download =
+          std::make_unique<BodyDownload>(context_, entry.body, sources, entry.owner, std::nullopt, entry.reader);
+    }
+  });
+  return entry.load != nullptr;
+}
+
+void BodyExchange::pin_body(Entry& entry) {
+  if (entry.digest && entry.body.is_complete() && std::exchange(entry.is_uncached, false)) {
+    entry.pin = store_.add_body(*entry.digest, entry.body.get_buffer());
+  }
 }
 
 void BodyExchange::handle_message(SiteId sender, const BodyMessage& message) {
@@ -83,6 +143,7 @@ void BodyExchange::handle_message(SiteId sender, const BodyMessage& message) {
   } else if (entry != nullptr && entry->download) {
     std::visit(Overloaded{[&](const ChunkData& data) { handle_chunk(sender, data, *entry); },
                           [&](const ChunkMiss& /*miss*/) { entry->download->handle_miss(sender, chunk.index); },
+                          [&](const ChunkRedirect& redirect) { entry->download->handle_redirect(sender, redirect); },
                           [&](const auto& /*probe_reply*/) { entry->download->handle_probe_reply(sender); }},
                message);
   }
@@ -95,6 +156,8 @@ void BodyExchange::handle_request(SiteId sender, const ChunkRequest& request, En
   }
   if (entry == nullptr || index >= entry->body.get_chunk_count()) {
     context_.send_message(sender, Priority::kControl, ChunkMiss{request.chunk});
+  } else if (const ShardId holder = select_redirect(sender, request, *entry); holder != kNoShard) {
+    context_.send_message(sender, Priority::kControl, ChunkRedirect{request.chunk, holder});
   } else if (entry->body.has_chunk(index)) {
     send_chunk(sender, *entry, index);
   } else {
@@ -103,6 +166,22 @@ void BodyExchange::handle_request(SiteId sender, const ChunkRequest& request, En
       entry->download->start_download();
     }
   }
+}
+
+ShardId BodyExchange::select_redirect(SiteId sender, const ChunkRequest& request, Entry& entry) {
+  auto& readers = entry.first_readers;
+  const size_t index = std::ranges::find(readers, sender, &std::pair<SiteId, ShardId>::first) - readers.begin();
+  if (request.first_reader == kNoShard) {
+    if (index > 0 && index < readers.size()) {
+      readers = {readers[index]};  // Its redirect has failed, so the earlier readers have probably ended.
+    }
+    return kNoShard;
+  }
+  if (index == readers.size()) {
+    readers.emplace_back();
+  }
+  readers[index] = {sender, request.first_reader};
+  return index == 0 ? kNoShard : readers[(index - 1) / 2].second;
 }
 
 void BodyExchange::handle_probe(SiteId sender, const ChunkProbe& probe, Entry* entry) {
@@ -192,6 +271,8 @@ void BodyExchange::publish_progress(Entry& entry) {
   });
   if (entry.body.is_complete()) {
     entry.download.reset();
+    entry.load.reset();
+    pin_body(entry);
     for (Subscription& subscription : entry.subscriptions) {
       subscription.on_complete();
     }

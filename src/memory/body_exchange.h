@@ -4,6 +4,7 @@
 //
 //   ChunkRequest -> ChunkData        At once, or when the source has the chunk itself. That pipelines the holders.
 //                -> ChunkMiss        The source has no such body, or its chunk is damaged.
+//                -> ChunkRedirect    The first readers of programs that share a body form a tree of their own.
 //   ChunkProbe   -> ChunkProbeReply  For a slow request. It overtakes queued chunks, so only a dead source is silent.
 //                   and ChunkMiss    Unless the request still waits. It follows queued chunks, so it proves a loss.
 //
@@ -11,6 +12,8 @@
 //
 // A chunk is therefore requested again when it is lost, and never because it is slow. A download whose suggested
 // sources all fail turns to the owner. All of this is soft state: after a failover the body is fetched again.
+//
+// A body whose grant has a digest comes from the site's BodyStore if that has it, and is added to the store otherwise.
 #pragma once
 
 #include <list>
@@ -19,6 +22,7 @@
 #include <set>
 
 #include "memory/body_download.h"
+#include "store/body_store.h"
 
 namespace neap {
 
@@ -40,6 +44,8 @@ class BodyExchange {
 
     /// Returns null until the download is complete.
     const Buffer* get_body() const;
+    /// Adds a fetched body to the BodyStore although its digest was not known.
+    void cache_body();
 
    private:
     friend BodyExchange;
@@ -49,7 +55,7 @@ class BodyExchange {
     std::list<Subscription>::iterator subscription_;
   };
 
-  BodyExchange(Platform& platform, const Membership& membership, Messenger& messenger);
+  BodyExchange(Platform& platform, const Membership& membership, Messenger& messenger, BodyStore& store);
 
   /// `on_damaged` reports a checksum mismatch in the body, which all its handles share. It must not destroy any.
   std::unique_ptr<Handle> offer_body(const Uid& version, Buffer body, Callback on_damaged);
@@ -58,6 +64,10 @@ class BodyExchange {
   std::unique_ptr<Handle> fetch_body(const Uid& version, uint32_t size, const BodySources& sources, ShardId owner,
                                      Callback on_complete, Callback on_damaged,
                                      std::optional<BodySlice> slice = std::nullopt);
+  /// As fetch_body(), for a whole body with `digest`. For `reader`, see BodyDownload.
+  std::unique_ptr<Handle> fetch_cacheable_body(const Uid& version, uint32_t size, const Sha256Digest& digest,
+                                               const BodySources& sources, ShardId owner, ShardId reader,
+                                               Callback on_complete, Callback on_damaged);
   /// Returns whether the body is on this site, or on its way.
   bool has_body(const Uid& version) const { return entries_.contains(version); }
 
@@ -67,13 +77,28 @@ class BodyExchange {
 
     ChunkedBody body;
     std::unique_ptr<BodyDownload> download;  ///< Null once the body is complete.
+    BodyStore::Handle load;                  ///< Replaces `download` while the store reads the body.
+    ShardId owner = kNoShard;                ///< For the download, if that read fails.
+    std::optional<Sha256Digest> digest;
+    bool is_uncached = false;  ///< The body was requested, not offered, and the store has not got it yet.
+    BodyStore::Handle pin;
+    ShardId reader = kNoShard;
+    /// At the owner: the sites and shards of ChunkRequest::first_reader, as a binary tree in breadth-first order.
+    std::vector<std::pair<SiteId, ShardId>> first_readers;
     std::list<Subscription> subscriptions;
     std::set<std::pair<uint32_t, SiteId>> parked_requests;  ///< The indexes of chunks that other sites wait for.
   };
 
+  /// Does nothing if the body is here or on its way, except to verify it or to update its owner.
+  void request_body(Entry& entry, const BodySources& sources, ShardId owner, const std::optional<BodySlice>& slice);
+  /// Returns whether the store has supplied the body, or is reading it.
+  bool request_cached_body(Entry& entry, const Sha256Digest& digest, const BodySources& sources);
+  void pin_body(Entry& entry);
   void handle_message(SiteId sender, const BodyMessage& message);
   /// `entry` is null if there is no such body.
   void handle_request(SiteId sender, const ChunkRequest& request, Entry* entry);
+  /// Returns the shard from which `sender` should fetch the body instead, or kNoShard.
+  static ShardId select_redirect(SiteId sender, const ChunkRequest& request, Entry& entry);
   void handle_probe(SiteId sender, const ChunkProbe& probe, Entry* entry);
   void handle_chunk(SiteId sender, const ChunkData& chunk, Entry& entry);
   /// `chunk` is a part of the body of `entry`.
@@ -86,6 +111,7 @@ class BodyExchange {
   void publish_progress(Entry& entry);
 
   BodyExchangeContext context_;
+  BodyStore& store_;
   std::map<Uid, Entry> entries_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/hash.h"
+#include "base/shard_id.h"
 
 namespace neap {
 
@@ -29,6 +30,8 @@ struct ChunkId {
 
 struct ChunkRequest {
   ChunkId chunk;
+  /// Unless it is kNoShard, the request may be answered by a ChunkRedirect, and later ones redirected to this shard.
+  ShardId first_reader = kNoShard;
 };
 
 /// Asks what has become of a ChunkRequest.
@@ -53,6 +56,12 @@ struct ChunkProbeReply {
   ChunkId chunk;
 };
 
-using BodyMessage = std::variant<ChunkRequest, ChunkProbe, ChunkData, ChunkMiss, ChunkProbeReply>;
+/// Another program's reader on the site of `holder` has the body, or is receiving it.
+struct ChunkRedirect {
+  ChunkId chunk;
+  ShardId holder = kNoShard;
+};
+
+using BodyMessage = std::variant<ChunkRequest, ChunkProbe, ChunkData, ChunkMiss, ChunkProbeReply, ChunkRedirect>;
 
 }  // namespace neap

@@ -23,7 +23,10 @@ struct Header {
   uint32_t row_length = 0;
 };
 
-Uid make_tag(const ItemId& input) { return derive_uid(derive_uid({input.high, input.low}, input.index), 0); }
+constexpr Uid kTag{0x9f3c61d2a47be805, 0x5be17c0d83f6a249};
+
+/// Returns the tag of an input that was submitted with disk format 7 or earlier.
+Uid make_format_7_tag(const ItemId& input) { return derive_uid(derive_uid({input.high, input.low}, input.index), 0); }
 
 size_t count_words(size_t byte_count) { return (byte_count + sizeof(Word) - 1) / sizeof(Word); }
 
@@ -56,11 +59,11 @@ void restore_words(std::span<Word> words, size_t begin, size_t row_length, Word&
 
 }  // namespace
 
-std::optional<Buffer> pack_input(const ItemId& input, std::string_view value, size_t row_length) {
+std::optional<Buffer> pack_input(std::string_view value, size_t row_length) {
   if (row_length == 0 || value.size() < 2 * size_t{kMaxSmallBodyBytes} || value.size() > kMaxPackedInputBytes) {
     return std::nullopt;
   }
-  const Header header{make_tag(input), hash_text(value), static_cast<uint32_t>(value.size()),
+  const Header header{kTag, hash_text(value), static_cast<uint32_t>(value.size()),
                       static_cast<uint32_t>(std::min(row_length, value.size()))};
   const std::vector<Word> residuals = compute_residuals(value, header.row_length);
   const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
@@ -86,12 +89,16 @@ std::optional<Buffer> pack_input(const ItemId& input, std::string_view value, si
   return Buffer::copy_from(body.as_span().first(padded_size));
 }
 
+bool has_packing_tag(std::string_view value) {
+  return value.size() >= sizeof(Header) && std::memcmp(value.data(), &kTag, sizeof kTag) == 0;
+}
+
 bool is_packed_input(const ItemId& item, const Buffer& body) {
   if (item.kind != ItemKind::kInput || body.size() < sizeof(Header)) {
     return false;
   }
-  const Uid tag = make_tag(item);
-  return std::memcmp(body.data(), &tag, sizeof tag) == 0;
+  const Uid tag = make_format_7_tag(item);
+  return has_packing_tag(body.as_string_view()) || std::memcmp(body.data(), &tag, sizeof tag) == 0;
 }
 
 std::optional<Buffer> unpack_input(const Buffer& body) {

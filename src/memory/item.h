@@ -74,16 +74,19 @@ struct Item {
   ItemId id;
   ItemState state;
   Buffer body;
+  /// Of the current value of a shared item, if its body is large and has been hashed.
+  std::unique_ptr<BodyIdentity> identity;
   DeltaSet deltas;
   std::vector<OwnerMessage> parked_messages;  ///< At the directory, until the next owner registers.
 
   // The rest is soft state, which a failover discards together with the running frames.
   std::list<Wait> waits;
   std::unique_ptr<BodyExchange::Handle> body_handle;
-  std::unique_ptr<PartialCopy> partial_copy;  ///< While the body is missing.
-  uint32_t requested_permissions = 0;         ///< One bit for each permission with a request under way.
-  uint32_t shared_pin_count = 0;              ///< Of the pins on ItemState::shared_permission.
-  uint32_t observer_count = 0;                ///< Transactions that keep it from being evicted or reclaimed.
+  DigestCalculator::Handle digest_computation;  ///< At the owner, for `identity`.
+  std::unique_ptr<PartialCopy> partial_copy;    ///< While the body is missing.
+  uint32_t requested_permissions = 0;           ///< One bit for each permission with a request under way.
+  uint32_t shared_pin_count = 0;                ///< Of the pins on ItemState::shared_permission.
+  uint32_t observer_count = 0;                  ///< Transactions that keep it from being evicted or reclaimed.
   uint32_t idle_count_at_use = 0;
   bool is_write_pinned = false;
   bool is_freed = false;

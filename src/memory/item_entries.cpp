@@ -60,6 +60,8 @@ void ItemEntries::clear_value(Item& item) {
   item.state.value = {};
   item.state.marks = {};
   item.body = {};
+  item.identity.reset();
+  item.digest_computation.reset();
   item.body_handle.reset();
   item.partial_copy.reset();
   mark_changed(item, kAllParts);

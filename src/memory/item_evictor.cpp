@@ -63,7 +63,7 @@ void ItemEvictor::scan_cold_items() {
       continue;
     }
     if (!item.state.is_owned && item.state.shared_permission == Permission::kRead) {
-      sharing_.start_release(item);
+      sharing_.evict_copy(item);
       platform.reach_fault_point("copy.evicted");
     } else if (item.state.is_owned && !is_shared_item(id) && !item.has_remote_holders() &&
                item.body.size() >= kMinSpilledBufferBytes && !context_.host.has_frames(id)) {

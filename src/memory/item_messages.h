@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/message.h"
+#include "memory/body_identity.h"
 #include "memory/body_sources.h"
 #include "memory/delta_set.h"
 
@@ -71,6 +72,12 @@ struct PermissionGrant {
   bool is_relay_shared = false;  ///< A relay between the owner and the receiver serves several shards.
 };
 
+/// A read grant whose body the receiver may have in its BodyStore.
+struct CacheableGrant {
+  PermissionGrant grant;
+  BodyIdentity identity;
+};
+
 struct OwnershipTransfer {
   ItemId item;
   ValueHeader value;
@@ -108,7 +115,8 @@ struct SalvagedItem {
 /// No further SalvagedItem follows.
 struct SalvageEnd {};
 
-using ItemMessage = std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
-                                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest, ReleasedMarks>;
+using ItemMessage =
+    std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
+                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest, ReleasedMarks, CacheableGrant>;
 
 }  // namespace neap

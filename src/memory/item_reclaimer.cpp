@@ -49,29 +49,27 @@ void ItemReclaimer::forget_lost_shards() {
 }
 
 void ItemReclaimer::forget_program(const ProgramUid& program) {
-  for (const ItemId& id : entries_.list_ids()) {
-    Item& item = entries_.insert_item(id);
-    if (id.kind == ItemKind::kInput) {
-      if (Uid{id.high, id.low} == program && item.waits.empty()) {
-        entries_.erase_item(item);
-      }
-      continue;
+  const std::set<ItemId>& input_ids = entries_.get_input_ids();
+  for (auto next = input_ids.lower_bound({program.high, program.low});
+       next != input_ids.end() && Uid{next->high, next->low} == program;) {
+    if (Item& item = *entries_.find_item(*next++); item.waits.empty()) {
+      entries_.erase_item(item);
     }
+  }
+  for (const ItemId& id : entries_.list_marked_named_ids()) {
+    Item& item = *entries_.find_item(id);
     if (item.state.marks.erase_programs(
             [&program](uint64_t tag) { return strip_attempt_bits(tag) == strip_attempt_bits(program.low); })) {
       entries_.mark_changed(item, ItemTable::kState);
       entries_.schedule_item(item);
     }
-    evict_unused_copy(item);
   }
 }
 
 std::set<ProgramUid> ItemReclaimer::list_input_programs() {
   std::set<ProgramUid> programs;
-  for (const ItemId& id : entries_.list_ids()) {
-    if (id.kind == ItemKind::kInput) {
-      programs.insert({id.high, id.low});
-    }
+  for (const ItemId& id : entries_.get_input_ids()) {
+    programs.insert({id.high, id.low});
   }
   return programs;
 }
@@ -101,7 +99,7 @@ void ItemReclaimer::evict_unused_copy(Item& item) {
   const ItemState& state = item.state;
   if (item.id.kind == ItemKind::kNamed && !state.is_owned && state.shared_permission && !state.is_revoked &&
       item.waits.empty() && item.observer_count == 0) {
-    sharing_.start_release(item);
+    sharing_.evict_copy(item);
   }
 }
 
@@ -117,7 +115,7 @@ void ItemReclaimer::return_unused_item(Item& item) {
 
 std::set<ShardId> ItemReclaimer::list_registered_owners() {
   std::set<ShardId> owners;
-  for (const ItemId& id : entries_.list_ids()) {
+  for (const ItemId& id : entries_.list_remote_named_ids()) {
     if (const ItemState& state = entries_.find_item(id)->state; context_.is_directory(id) && !state.is_owned) {
       owners.insert(state.registered_owner);
     }

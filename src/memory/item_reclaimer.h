@@ -25,7 +25,7 @@ class ItemReclaimer {
 
   /// Voids the copies and requests of shards that the view has declared lost.
   void forget_lost_shards();
-  /// Drops the inputs and depth marks of a program that has ended here, and evicts unused copies of named items.
+  /// Drops the inputs and depth marks of a program that has ended here.
   void forget_program(const ProgramUid& program);
   std::set<ProgramUid> list_input_programs();
   /// A work shard with no program gives back each named item or copy that it has, or that it receives late.

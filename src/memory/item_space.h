@@ -79,6 +79,7 @@ class ItemSpace {
     access_.set_value(item, std::move(body), is_manifest);
   }
   void seal_item(Item& item) { access_.seal_item(item); }
+  void identify_body(Item& item) { access_.identify_body(item); }
   void add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor) {
     access_.add_delta(item, delta, accessor);
   }

@@ -18,6 +18,7 @@ struct MemoryCounters {
 struct MemoryServices {
   Platform& platform;
   const Membership& membership;
+  BodyStore& body_store;
   BodyExchange body_exchange;
   MemoryCounters counters;
 };

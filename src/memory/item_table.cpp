@@ -16,6 +16,9 @@ std::optional<Message> encode_part(const Item& item, ItemTable::Part part) {
     const bool is_replicated = item.state.is_owned || item.body.size() <= kMaxSmallBodyBytes;
     return is_replicated && !item.body.empty() ? std::optional(encode(item.body)) : std::nullopt;
   }
+  if (part == ItemTable::kIdentity) {
+    return item.identity ? std::optional(encode(*item.identity)) : std::nullopt;
+  }
   return item.deltas.empty() ? std::nullopt : std::optional(encode(item.deltas));
 }
 
@@ -43,6 +46,9 @@ ItemTable::ItemTable(Shard& shard, std::string key_prefix, const RecordMap& reco
     item.saved_parts |= part;
     if (part == kState) {
       item.state = decode<ItemState>(value);
+      index_named_item(item);
+    } else if (part == kIdentity) {
+      item.identity = std::make_unique<BodyIdentity>(decode<BodyIdentity>(value));
     } else if (part == kBody) {
       item.body = decode<Buffer>(value);
     } else if (part == kParked) {
@@ -63,6 +69,9 @@ Item* ItemTable::find_item(const ItemId& id) {
 Item& ItemTable::insert_item(const ItemId& id) {
   Item& item = items_[id];
   item.id = id;
+  if (id.kind == ItemKind::kInput) {
+    input_ids_.insert(id);
+  }
   return item;
 }
 
@@ -70,6 +79,11 @@ void ItemTable::erase_item(Item& item) {
   if (item.saved_parts != 0) {
     erased_ids_.push_back(item.id);
     shard_.mark_changed();
+  }
+  if (is_shared_item(item.id)) {
+    input_ids_.erase(item.id);
+    marked_named_ids_.erase(item.id);
+    remote_named_ids_.erase(item.id);
   }
   items_.erase(items_.find(item.id));
   // Items come and go while a shard has no backup and cuts no batch.
@@ -90,6 +104,28 @@ std::vector<ItemId> ItemTable::list_ids() const {
   return ids;
 }
 
+void ItemTable::index_named_item(const Item& item) {
+  if (item.id.kind != ItemKind::kNamed) {
+    return;
+  }
+  const auto set_membership = [&item](std::set<ItemId>& ids, bool is_member) {
+    if (is_member) {
+      ids.insert(item.id);
+    } else {
+      ids.erase(item.id);
+    }
+  };
+  set_membership(marked_named_ids_, !item.state.marks.empty());
+  set_membership(remote_named_ids_, !item.state.is_owned);
+}
+
+std::vector<ItemId> ItemTable::add_changed_named_ids(const std::set<ItemId>& ids) const {
+  std::vector<ItemId> all_ids(ids.begin(), ids.end());
+  std::ranges::copy_if(changed_ids_, std::back_inserter(all_ids),
+                       [this](const ItemId& id) { return id.kind == ItemKind::kNamed && items_.contains(id); });
+  return all_ids;
+}
+
 void ItemTable::mark_changed(Item& item, uint8_t parts) {
   if (item.changed_parts == 0) {
     changed_ids_.push_back(item.id);
@@ -107,7 +143,8 @@ void ItemTable::collect_changes(std::vector<Mutation>& mutations) {
     if (item == nullptr) {
       continue;
     }
-    for (const Part part : {kState, kBody, kDeltas}) {
+    index_named_item(*item);
+    for (const Part part : {kState, kBody, kDeltas, kIdentity}) {
       if ((item->changed_parts & part) == 0) {
         continue;
       }

@@ -1,6 +1,7 @@
 #include "memory/local_access.h"
 
 #include "base/assert.h"
+#include "base/injected_defect.h"
 #include "memory/input_packing.h"
 
 namespace neap {
@@ -18,6 +19,10 @@ PartialCopy& get_partial_copy(Item& item) {
 
 /// The body of an unpacked input is larger than its stored value.
 bool has_whole_body(const Item& item) { return item.body.size() >= item.state.value.size; }
+
+ShardId get_body_source(const Item& copy) {
+  return copy.identity && copy.identity->source != kNoShard ? copy.identity->source : copy.state.owner;
+}
 
 }  // namespace
 
@@ -105,12 +110,13 @@ std::optional<const Buffer*> LocalAccess::load_slice(Item& item, ByteRange range
   }
   BodyExchange& exchange = context_.services.body_exchange;
   const BodySlice slice{value.version, range.begin, range.end - range.begin};
-  if (exchange.has_body(value.version) || copy.should_fetch_whole(value.size, slice.size)) {
+  const bool is_cached = item.identity && context_.services.body_store.has_body(item.identity->digest);
+  if (is_cached || exchange.has_body(value.version) || copy.should_fetch_whole(value.size, slice.size)) {
     return std::nullopt;
   }
   auto handle = exchange.fetch_body(
-      slice.get_version(), slice.size, copy.sources, item.state.owner, [this, &item] { entries_.schedule_item(item); },
-      make_damage_reporter(item.id), slice);
+      slice.get_version(), slice.size, copy.sources, get_body_source(item),
+      [this, &item] { entries_.schedule_item(item); }, make_damage_reporter(item.id), slice);
   return copy.add_slice({range, std::move(handle)}).handle->get_body();
 }
 
@@ -132,9 +138,15 @@ bool LocalAccess::load_copy_body(Item& item, const BodySources& sources) {
     return true;
   }
   if (!item.body_handle) {
-    item.body_handle = context_.services.body_exchange.fetch_body(
-        value.version, value.size, sources, item.state.owner, [this, &item] { entries_.schedule_item(item); },
-        make_damage_reporter(item.id));
+    BodyExchange& exchange = context_.services.body_exchange;
+    // Programs share the grants of a named item, but each has its own for a referenced body.
+    const ShardId reader = item.identity && item.identity->source != kNoShard ? context_.shard_id : kNoShard;
+    const auto on_complete = [this, &item] { entries_.schedule_item(item); };
+    item.body_handle = item.identity ? exchange.fetch_cacheable_body(value.version, value.size, item.identity->digest,
+                                                                     sources, get_body_source(item), reader,
+                                                                     on_complete, make_damage_reporter(item.id))
+                                     : exchange.fetch_body(value.version, value.size, sources, item.state.owner,
+                                                           on_complete, make_damage_reporter(item.id));
   }
   const Buffer* body = item.body_handle->get_body();
   if (body == nullptr) {
@@ -231,7 +243,11 @@ void LocalAccess::set_value(Item& item, std::optional<Buffer> body, bool is_mani
   item.state.value = {
       {loop.generate_random(), loop.generate_random()}, static_cast<uint32_t>(item.body.size()), exists};
   item.state.value.is_manifest = is_manifest;
-  entries_.mark_changed(item, ItemTable::kState | ItemTable::kBody);
+  item.digest_computation.reset();
+  if (!NEAP_HAS_DEFECT("stale_body_identity") || !exists) {
+    item.identity.reset();
+  }
+  entries_.mark_changed(item, ItemTable::kState | ItemTable::kBody | ItemTable::kIdentity);
   if (!exists && item.id.kind == ItemKind::kSingle) {
     if (!context_.is_directory(item.id)) {
       context_.host.send_item_message(context_.host.find_directory(item.id), FreeNotice{item.id});
@@ -272,6 +288,30 @@ void LocalAccess::prefetch_next_elements(const ItemId& created) {
 void LocalAccess::seal_item(Item& item) {
   item.state.value.is_sealed = true;
   entries_.mark_changed(item, ItemTable::kState);
+  identify_body(item);
+}
+
+void LocalAccess::identify_body(Item& item) {
+  if (!is_shared_item(item.id) || !item.state.is_owned || item.body.size() <= kMaxSmallBodyBytes ||
+      item.state.value.is_manifest || item.identity || item.digest_computation) {
+    return;
+  }
+  const auto set_digest = [this, &item](std::optional<Sha256Digest> digest) {
+    item.digest_computation.reset();
+    if (digest) {
+      item.identity = std::make_unique<BodyIdentity>(BodyIdentity{*digest});
+      entries_.mark_changed(item, ItemTable::kIdentity);
+      context_.services.platform.reach_fault_point("body.identified");
+    }
+  };
+  if (item.body.size() > DigestCalculator::kStepBytes) {
+    item.digest_computation =
+        context_.services.body_store.get_digest_calculator().compute_digest(item.body, set_digest);
+    return;
+  }
+  // The identity then shares the batch of the write.
+  const Sha256Digest digest = compute_sha256(item.body.as_span());
+  set_digest(item.body.is_intact() ? std::optional(digest) : std::nullopt);
 }
 
 void LocalAccess::add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor) {

@@ -30,6 +30,9 @@ class LocalAccess {
   /// Replaces the value, or with nullopt frees it. This and seal_item() need the write permission.
   void set_value(Item& item, std::optional<Buffer> body, bool is_manifest = false);
   void seal_item(Item& item);
+  /// At the owner of a shared item with a large body: computes Item::identity, perhaps later. Values that a task may
+  /// soon replace are not worth that, so the callers are those that expect a long life.
+  void identify_body(Item& item);
   /// Needs the delta's permission or the write permission.
   void add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor);
   void record_access(Item& item, uint64_t program_tag, const abi::Access& access, const Accessor& accessor);

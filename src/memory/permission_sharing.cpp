@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/injected_defect.h"
 #include "membership/large_pool.h"
+#include "memory/input_reference.h"
 #include "memory/release_messages.h"
 
 namespace neap {
@@ -24,11 +25,10 @@ ShardId find_neighbouring_holder(const View& view, std::span<const ShardId> earl
 }
 
 /// Returns the shards from which the holder at `index` fetches the body.
-BodySources list_body_sources(const MemoryServices& services, const ItemState& state, size_t index, ShardId grantor,
-                              bool is_relay) {
+BodySources list_body_sources(const MemoryServices& services, const std::vector<ShardId>& holders, uint32_t size,
+                              size_t index, ShardId grantor, bool is_relay) {
   const Membership& membership = services.membership;
-  const std::vector<ShardId>& holders = state.holders;
-  if (state.value.size > kMaxRelayedBodyBytes) {
+  if (size > kMaxRelayedBodyBytes) {
     // Downloads skip a holder on the owner's site, and its substitute would have to serve twice as many.
     std::vector<ShardId> remote_holders;
     const auto& shards = membership.get_view().shards;
@@ -38,7 +38,7 @@ BodySources list_body_sources(const MemoryServices& services, const ItemState& s
     });
     BodySources sources = choose_body_sources(remote_holders);
     // This unbalances the tree, which pays only if cores are scarcer than links.
-    if (state.value.size <= kHandshakeBodyBytes && services.platform.time_dilation > 1 && index < holders.size()) {
+    if (size <= kHandshakeBodyBytes && services.platform.time_dilation > 1 && index < holders.size()) {
       if (const ShardId neighbour = find_neighbouring_holder(membership.get_view(), remote_holders, holders[index]);
           neighbour != kNoShard) {
         std::erase(sources.shards, neighbour);
@@ -56,6 +56,24 @@ BodySources list_body_sources(const MemoryServices& services, const ItemState& s
   return sources;
 }
 
+/// Returns the grant of the body that `reference` names, for the holder at `index` of `input`.
+CacheableGrant make_referenced_grant(const ItemSpaceContext& context, const Item& input,
+                                     const InputReference& reference, size_t index) {
+  const ShardId source = make_body_item_id(reference.digest).directory_shard;
+  PermissionGrant grant{.item = input.id, .value = input.state.value, .owner = context.shard_id};
+  grant.value.version = make_body_version(reference.digest);
+  grant.value.size = reference.byte_count;
+  grant.value.is_manifest = reference.byte_count == 0;
+  // A download of a body that no shard has would never end. An archived one replaces its reference after a recovery.
+  if (!reference.is_archived &&
+      reference.recovery_count < count_lossy_recoveries(context.services.membership.get_view().recovery)) {
+    grant.value = {.is_lost = true};
+  }
+  grant.body_sources = list_body_sources(context.services, input.state.holders, grant.value.size, index, source,
+                                         /*is_relay=*/false);
+  return {std::move(grant), {reference.digest, source}};
+}
+
 }  // namespace
 
 void PermissionSharing::grant_permission(Item& item, const PermissionRequest& request) {
@@ -70,6 +88,10 @@ void PermissionSharing::grant_permission(Item& item, const PermissionRequest& re
   if (index == state.holders.size() && (!is_input || state.value.exists)) {
     state.holders.push_back(request.requester);
   }
+  if (const std::optional<InputReference> reference = parse_input_reference(item.id, item.body)) {
+    context_.host.send_item_message(request.requester, make_referenced_grant(context_, item, *reference, index));
+    return context_.services.platform.reach_fault_point("permission.granted_by_reference");
+  }
   access_.offer_body(item);
   PermissionGrant grant{item.id, request.permission, state.value, state.marks.select_conflicting(request.permission)};
   if (request.permission == Permission::kRead && state.value.size <= kMaxSmallBodyBytes) {
@@ -79,10 +101,15 @@ void PermissionSharing::grant_permission(Item& item, const PermissionRequest& re
   const bool is_relay = !state.is_owned || tree_.is_hot_root(item.id, context_.shard_id);
   grant.owner = state.is_owned ? context_.shard_id : state.owner;
   if (request.permission == Permission::kRead && state.value.size > kMaxSmallBodyBytes) {
-    grant.body_sources = list_body_sources(context_.services, state, index, context_.shard_id, is_relay);
+    grant.body_sources =
+        list_body_sources(context_.services, state.holders, state.value.size, index, context_.shard_id, is_relay);
   }
   grant.is_relay_shared = is_relay && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
-  context_.host.send_item_message(request.requester, std::move(grant));
+  if (item.identity && request.permission == Permission::kRead) {
+    context_.host.send_item_message(request.requester, CacheableGrant{std::move(grant), *item.identity});
+  } else {
+    context_.host.send_item_message(request.requester, std::move(grant));
+  }
   context_.services.platform.reach_fault_point("permission.granted");
 }
 
@@ -100,7 +127,7 @@ void PermissionSharing::relay_permission(Item& item, Permission permission) {
   }
 }
 
-void PermissionSharing::handle_message(ShardId sender, PermissionGrant& grant) {
+void PermissionSharing::accept_grant(ShardId sender, PermissionGrant& grant, const BodyIdentity* identity) {
   const Item* existing = entries_.find_item(grant.item);
   if (grant.item.kind == ItemKind::kInput && (existing == nullptr || existing->state.shared_permission)) {
     return;
@@ -122,6 +149,7 @@ void PermissionSharing::handle_message(ShardId sender, PermissionGrant& grant) {
   state.value = grant.value;
   state.marks = std::move(grant.marks);
   item.body = std::move(grant.small_body);
+  item.identity = identity == nullptr ? nullptr : std::make_unique<BodyIdentity>(*identity);
   item.is_relay_shared = grant.is_relay_shared;
   if (grant.permission == Permission::kRead) {
     ++context_.services.counters.copied_item_count;
@@ -136,7 +164,7 @@ void PermissionSharing::handle_message(ShardId sender, PermissionGrant& grant) {
   }
   router_.set_hint(item.id, grant.owner);
   tree_.record_grant(item.id, grant.is_relay_shared);
-  entries_.mark_changed(item, ItemTable::kState | ItemTable::kBody);
+  entries_.mark_changed(item, ItemTable::kState | ItemTable::kBody | ItemTable::kIdentity);
   context_.services.platform.reach_fault_point("permission.received");
 }
 
@@ -163,6 +191,13 @@ void PermissionSharing::start_release(Item& item) {
   item.state.is_revoked = true;
   revoke_holders(item);
   entries_.schedule_item(item);
+}
+
+void PermissionSharing::evict_copy(Item& item) {
+  if (item.id.kind == ItemKind::kNamed && item.body_handle && !item.state.is_revoked) {
+    item.body_handle->cache_body();
+  }
+  start_release(item);
 }
 
 void PermissionSharing::serve_holder(Item& item) {
@@ -235,6 +270,9 @@ void PermissionSharing::handle_message(ShardId sender, PermissionRelease& releas
   const auto grant = std::ranges::find(grants, sender);
   NEAP_ASSERT(grant != grants.end());
   grants.erase(grant);
+  if (&grants == &state.holders && state.shared_permission == Permission::kRead) {
+    access_.identify_body(*item);  // The value has outlasted a copy, whose site has cached it.
+  }
   if (release.subscribes) {
     rounds_.add_subscriber(item->id, sender);
   }

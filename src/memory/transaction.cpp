@@ -39,7 +39,9 @@ bool has_valid_directory(const ItemId& id) {
     return id.directory_shard > kCatalogShardCount;
   }
   const Uid uid{id.high, id.low};
-  return id.directory_shard == get_catalog_shard(id.kind == ItemKind::kNamed ? uid : derive_uid(uid, id.index));
+  // Only the catalog's bodies are named items with an index.
+  return (id.kind != ItemKind::kNamed || id.index == 0) &&
+         id.directory_shard == get_catalog_shard(id.kind == ItemKind::kNamed ? uid : derive_uid(uid, id.index));
 }
 
 Item* find_readable_item(const ProgramMemory& memory, const ItemId& id) {
@@ -597,11 +599,16 @@ bool Transaction::check_handle(const abi::Access& access) {
 }
 
 bool Transaction::check_value(const Item& item, std::string_view action) {
+  const bool is_input = item.id.kind == ItemKind::kInput;
   if (item.state.value.is_lost) {
-    return fail_access(item.id, action, "which was lost in a recovery, if it existed: put or delete it");
+    return fail_access(item.id, action,
+                       is_input ? "a file of a data set that a recovery may have lost: submit the program again"
+                                : "which was lost in a recovery, if it existed: put or delete it");
   }
   if (item.state.value.is_manifest) {
-    return fail_access(item.id, action, fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
+    return fail_access(item.id, action,
+                       fmt::format("which has more than {} bytes{}", abi::kMaxItemBytes,
+                                   is_input ? ": read it with DataSet::get_part" : ", or is a data set"));
   }
   return !item.has_unpacking_failed ||
          fail_access(item.id, action, "which has a checksum mismatch: submit the program again");
@@ -633,7 +640,8 @@ bool Transaction::check_write(const ItemWrite& write) {
     return item.is_freed || fail_access(write.item, "creates", "whose handle is not valid in this program");
   }
   if (item.state.value.is_manifest) {
-    return fail_access(write.item, "writes", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
+    return fail_access(write.item, "writes",
+                       fmt::format("which has more than {} bytes, or is a data set", abi::kMaxItemBytes));
   }
   if (write.item.kind == ItemKind::kNamed && write.is_sealed && !write.body && !item.state.value.exists) {
     return check_value(item, "seals") && fail_access(write.item, "seals", "which does not exist");

@@ -35,6 +35,7 @@ bool add_parameter(std::string_view name, Value& value, std::type_identity_t<Val
   [[maybe_unused]] const bool is_added_##name = add_parameter(#name, name, minimum, maximum)
 
 #include "parameters/batches.h"
+#include "parameters/body_store.h"
 #include "parameters/checkpoints.h"
 #include "parameters/execution.h"
 #include "parameters/lineage.h"

@@ -47,7 +47,9 @@ class SiteEngine final : public Engine {
              CheckpointStore* checkpoint_store)
       : membership_(membership),
         checkpoint_store_(checkpoint_store),
-        memory_{platform, membership, {platform, membership, messenger}},
+        // The local runtime has neither checkpoints nor files.
+        body_store_(platform, checkpoint_store == nullptr ? nullptr : &platform.storage.get_file_store()),
+        memory_{platform, membership, body_store_, {platform, membership, messenger, body_store_}},
         checking_executor_(executor, membership),
         executor_(checking_executor_, platform.loop, counters_, send_request_,
                   {[this] { return dispatcher_.has_idle_worker(); },
@@ -272,6 +274,7 @@ class SiteEngine final : public Engine {
 
   Membership& membership_;
   CheckpointStore* checkpoint_store_;
+  BodyStore body_store_;
   MemoryServices memory_;
   EngineCounters counters_;
   std::map<ShardId, CatalogShard*> catalog_shards_;

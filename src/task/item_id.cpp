@@ -2,10 +2,15 @@
 
 #include <fmt/core.h>
 
+#include "task/body_names.h"
+
 namespace neap {
 
 ItemId make_named_item_id(std::string_view name) {
   const Uid hash = hash_text(name);
+  if (name.starts_with(kBodyNamePrefix)) {
+    return {kBodyItemIdHigh, hash.low, hash.high, ItemKind::kNamed, get_catalog_shard(hash)};
+  }
   return {hash.high, hash.low, 0, ItemKind::kNamed, get_catalog_shard(hash)};
 }
 

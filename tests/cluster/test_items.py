@@ -42,7 +42,9 @@ def test_file_over_64_mib_survives_a_crash(cluster):
 
 def test_failed_put_changes_nothing(cluster, tmp_path):
     cluster.put_item("item", b"old")
-    for path in (tmp_path / "missing", tmp_path):
+    (tmp_path / "tree").mkdir()
+    (tmp_path / "tree" / "link").symlink_to("missing")
+    for path in (tmp_path / "missing", tmp_path / "tree"):
         assert str(path) in cluster.run_neap("put", "item", path, expected_exit_code=1).stderr
     with open(tmp_path / "write-only", "wb") as unreadable:
         finish_command(cluster.start_command(NEAP, "put", "item", "-", stdin=unreadable), expected_exit_code=1)

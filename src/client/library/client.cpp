@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "client/data_set_operations.h"
 #include "client/history_operations.h"
 #include "client/item_operations.h"
 #include "client/library/item_streams.h"
@@ -135,9 +136,25 @@ void Client::get_item(std::string_view name, std::ostream& output) {
   get_item_into_stream(implementation_->channel, name, output);
 }
 
+std::optional<NamedItemInfo> Client::find_item(std::string_view name) {
+  return neap::find_item(implementation_->channel, name);
+}
+
 bool Client::delete_item(std::string_view name) { return neap::delete_item(implementation_->channel, name); }
 
 std::vector<NamedItemInfo> Client::list_items() { return neap::list_items(implementation_->channel); }
+
+void Client::put_data_set(std::string_view name, const std::filesystem::path& directory) {
+  neap::put_data_set(implementation_->channel, name, directory, generate_uid());
+}
+
+void Client::get_data_set(std::string_view name, const std::filesystem::path& output_directory) {
+  neap::get_data_set(implementation_->channel, name, output_directory);
+}
+
+std::vector<DataFileInfo> Client::list_data_set(std::string_view name) {
+  return neap::list_data_set(implementation_->channel, name);
+}
 
 std::string Client::submit_program(const Submission& submission) { return submit_program(submission, {}); }
 

@@ -18,8 +18,6 @@ namespace fs = std::filesystem;
 /// Files are padded to a multiple of this, which direct writes require. Those of disk format 2 are not padded.
 constexpr size_t kSectorBytes = 4096;
 constexpr Duration kSpareFileTimeout = std::chrono::seconds(10);
-/// Left free for the site's Storage, which cannot survive a full disk. A small disk keeps a quarter.
-constexpr uintmax_t kReservedBytes = uintmax_t{1} << 30U;
 /// Consecutive writes are started together, so that they share the file system's journal commits.
 constexpr size_t kMaxGroupSize = 32;
 
@@ -74,7 +72,8 @@ std::optional<Buffer> read_contents(const fs::path& path) try {
 
 class DiskFileStore final : public FileStore {
  public:
-  DiskFileStore(RealEventLoop& loop, fs::path directory) : loop_(loop), directory_(std::move(directory)) {}
+  DiskFileStore(RealEventLoop& loop, fs::path directory, uintmax_t reserved_bytes)
+      : loop_(loop), directory_(std::move(directory)), reserved_bytes_(reserved_bytes) {}
 
   std::vector<std::string> list_files() override {
     std::vector<std::string> names;
@@ -194,7 +193,7 @@ class DiskFileStore final : public FileStore {
       byte_count += write.contents.value_or(Buffer()).size();
     }
     if (const fs::space_info space = fs::space(directory_);
-        space.available < byte_count + std::min(kReservedBytes, space.capacity / 4)) {
+        space.available < byte_count + std::min(reserved_bytes_, space.capacity / 4)) {
       throw std::runtime_error(fmt::format("only {} bytes of disk space are free", space.available));
     }
   }
@@ -238,6 +237,7 @@ class DiskFileStore final : public FileStore {
 
   RealEventLoop& loop_;
   const fs::path directory_;
+  const uintmax_t reserved_bytes_;
   /// One for each unfinished operation. Only the loop's thread runs or destroys them.
   const std::shared_ptr<std::deque<Completion>> completions_ = std::make_shared<std::deque<Completion>>();
   std::mutex mutex_;
@@ -251,8 +251,9 @@ class DiskFileStore final : public FileStore {
 
 }  // namespace
 
-std::unique_ptr<FileStore> open_disk_file_store(RealEventLoop& loop, const fs::path& directory) {
-  return std::make_unique<DiskFileStore>(loop, directory);
+std::unique_ptr<FileStore> open_disk_file_store(RealEventLoop& loop, const fs::path& directory,
+                                                uintmax_t reserved_bytes) {
+  return std::make_unique<DiskFileStore>(loop, directory, reserved_bytes);
 }
 
 }  // namespace neap

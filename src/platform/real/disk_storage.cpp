@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "base/assert.h"
-#include "platform/real/disk_file_store.h"
 #include "platform/real/lmdb_store.h"
+#include "platform/real/site_file_store.h"
 
 namespace neap {
 namespace {
@@ -26,7 +26,7 @@ class DiskStorage final : public Storage {
         scrub_pause_(scrub_pause),
         probe_interval_(probe_interval),
         store_(data_directory),
-        files_(open_disk_file_store(loop, data_directory / "checkpoints")),
+        files_(open_site_file_store(loop, data_directory)),
         writer_([this](const std::stop_token& stop) { run_writer(stop); }) {}
 
   void scan_prefix(std::string_view prefix, const Visitor& visitor) override { store_.scan_prefix(prefix, visitor); }

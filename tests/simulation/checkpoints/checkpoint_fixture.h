@@ -4,6 +4,7 @@
 
 #include "dataflow_fixture.h"
 #include "membership/program_homes.h"
+#include "platform/cache_files.h"
 
 namespace neap {
 
@@ -116,7 +117,7 @@ class CheckpointFixture : public DataflowFixture {
     uint64_t byte_count = 0;
     for (const size_t index : list_running_sites()) {
       for (const auto& [name, contents] : cluster.get_host(index).get_disk().files) {
-        byte_count += contents.size();
+        byte_count += name.starts_with(kCacheFilePrefix) ? 0 : contents.size();
       }
     }
     return byte_count;
@@ -127,7 +128,7 @@ class CheckpointFixture : public DataflowFixture {
     std::vector<size_t> indexes;
     for (const size_t index : list_running_sites()) {
       for (const auto& [name, contents] : cluster.get_host(index).get_disk().files) {
-        if (name.ends_with(suffix)) {
+        if (name.ends_with(suffix) && !name.starts_with(kCacheFilePrefix)) {
           indexes.push_back(index);
         }
       }

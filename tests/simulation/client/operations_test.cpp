@@ -117,7 +117,7 @@ TEST_P(OperationsTest, ChunksEndWithTheirValue) {
   client.put_item("name", value);
   EXPECT_TRUE(get_item(client, "name") == value);
   EXPECT_EQ(count_stored_items(), 6);
-  EXPECT_THAT(list_items(client), testing::ElementsAre(testing::FieldsAre("name", value.size())));
+  EXPECT_THAT(list_items(client), testing::ElementsAre(testing::FieldsAre("name", value.size(), false)));
   EXPECT_TRUE(delete_item(client, "name"));
   EXPECT_EQ(count_stored_items(), 0);
 }

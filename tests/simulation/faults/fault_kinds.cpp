@@ -1,8 +1,23 @@
 #include "faults/fault_injector.h"
 #include "faults/stored_records.h"
 #include "membership/quarantine.h"
+#include "platform/cache_files.h"
 
 namespace neap::faults {
+namespace {
+
+/// Damages one cached body in two. Most get matching checksums, as a misdirected write would leave them.
+void corrupt_cache_files(SimulatedDisk& disk) {
+  for (auto& [name, contents] : disk.files) {
+    if (const Uid hash = hash_text(name); name.starts_with(kCacheFilePrefix) && hash.high % 2 == 0) {
+      contents = hash.high % 8 == 0 ? contents.clone_storage() : Buffer::copy_from(contents.as_span());
+      flip_bit(contents, hash.low);
+      contents.add_checksums();
+    }
+  }
+}
+
+}  // namespace
 
 using namespace std::chrono_literals;
 
@@ -70,6 +85,7 @@ void FaultInjector::crash_site(size_t index) {
 }
 
 void FaultInjector::cut_power(size_t index) {
+  corrupt_cache_files(cluster_.get_host(index).get_disk());
   cluster_.get_host(index).cut_power();
   supervisor_.set_downtime(index, draw_fault_duration());
 }
@@ -351,6 +367,7 @@ void FaultInjector::corrupt_disk(size_t index) {
 }
 
 void FaultInjector::corrupt_records(size_t index) {
+  corrupt_cache_files(cluster_.get_host(index).get_disk());
   std::vector<Buffer> parts =
       cluster_.is_running(index) ? list_record_parts(cluster_.get_site(index)) : std::vector<Buffer>();
   const size_t min_size = random_.draw_value({1, 32, 1024, 1024});

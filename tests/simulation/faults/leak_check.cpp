@@ -2,6 +2,8 @@
 
 #include "faults/check_failure.h"
 #include "faults/stored_records.h"
+#include "parameters/body_store.h"
+#include "platform/cache_files.h"
 
 namespace neap::faults {
 namespace {
@@ -45,8 +47,15 @@ std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
       return fmt::format("a surplus replica of shard {} on disk", shard);
     }
   }
-  if (!disk.files.empty()) {
-    return "the checkpoint file " + disk.files.begin()->first;
+  uint64_t cached_bytes = 0;
+  for (const auto& [name, contents] : disk.files) {
+    if (!name.starts_with(kCacheFilePrefix)) {
+      return "the checkpoint file " + name;
+    }
+    cached_bytes += contents.size();
+  }
+  if (cached_bytes > parameters::body_store_disk_bytes) {
+    return fmt::format("cached bodies of {} bytes, more than the quota", cached_bytes);
   }
   if (!view.program_homes->empty()) {
     return "the home of program " + format_uid(view.program_homes->begin()->first);

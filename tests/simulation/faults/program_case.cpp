@@ -4,6 +4,7 @@
 
 #include "client/program_operations.h"
 #include "faults/single_machine_run.h"
+#include "memory/input_reference.h"
 #include "named_value.h"
 #include "racy_plan.h"
 
@@ -38,6 +39,18 @@ ProgramCase compare_with_single_machine(ProgramCase program, const std::optional
     return expect_output(result, expected.format_output()) + (known_output ? expect_output(result, *known_output) : "");
   };
   return program;
+}
+
+void add_input(ProgramCase& program, const std::string& key, Buffer value, bool is_referenced) {
+  if (is_referenced) {
+    const ItemId input = make_input_item_id(program.id, key);
+    const InputReference reference{compute_sha256(value.as_span()), static_cast<uint32_t>(value.size()), true};
+    program.submission.insert(
+        program.submission.end() - 1,
+        catalog::PinBody{.digest = reference.digest, .holder = program.id, .archived_input = input, .value = value});
+    value = encode_input_reference(input, reference);
+  }
+  program.submission.insert(program.submission.end() - 1, catalog::PutInput{program.id, key, std::move(value)});
 }
 
 }  // namespace
@@ -152,10 +165,9 @@ ProgramCase ProgramGenerator::draw_hot_items() {
   ProgramCase program = make_case("hot_items", plan.seed, plan.round_count, plan.task_count, draw_element_count());
   if (random_.draw_chance(0.7)) {
     std::vector<uint64_t> table(draw_element_count());
-    std::iota(table.begin(), table.end(), plan.seed);
-    program.submission.insert(
-        program.submission.end() - 1,
-        catalog::PutInput{program.id, "table", Buffer::copy_from(std::as_bytes(std::span(table)))});
+    // Few tables exist, so that programs share their bodies.
+    std::iota(table.begin(), table.end(), plan.seed % 2);
+    add_input(program, "table", Buffer::copy_from(std::as_bytes(std::span(table))), plan.seed % 3 > 0);
   }
   return compare_with_single_machine(std::move(program));
 }

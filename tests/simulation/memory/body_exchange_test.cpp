@@ -24,7 +24,8 @@ class MockSite final : public Membership, public Messenger {
     for (ShardId shard = 1; shard <= kSiteCount; ++shard) {
       view_.shards[shard].primary = view_.sites[shard].process = {shard, 1};
     }
-    exchange.emplace(platform_, *this, *this);
+    store.emplace(platform_, &platform_.storage.get_file_store());
+    exchange.emplace(platform_, *this, *this, *store);
   }
 
   ProcessId get_local_process() const override { return {id_, 1}; }
@@ -49,6 +50,7 @@ class MockSite final : public Membership, public Messenger {
   SimulatedHost& host;
   /// May change an outgoing message, or drop it by returning false.
   std::function<bool(BodyMessage&)> filter_message = [](BodyMessage& /*message*/) { return true; };
+  std::optional<BodyStore> store;
   std::optional<BodyExchange> exchange;
   std::unique_ptr<BodyExchange::Handle> handle;
 

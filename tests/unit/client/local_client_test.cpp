@@ -26,7 +26,7 @@ TEST_F(LocalClientTest, StoresListsAndDeletesItems) {
   client.put_item("b", "newer");
   client.put_item("a", "");
   EXPECT_EQ(client.get_item("b"), "newer");
-  EXPECT_THAT(client.list_items(), ElementsAre(FieldsAre("a", 0), FieldsAre("b", 5)));
+  EXPECT_THAT(client.list_items(), ElementsAre(FieldsAre("a", 0, false), FieldsAre("b", 5, false)));
   EXPECT_TRUE(client.delete_item("b"));
   EXPECT_FALSE(client.delete_item("b"));
   EXPECT_THAT([&] { client.get_item("b"); }, throws_client_error(Code::kNotFound));
@@ -43,7 +43,7 @@ TEST_F(LocalClientTest, StreamsValuesAroundTheChunkBoundaries) {
     std::ostringstream output;
     client.get_item("name", output);
     EXPECT_TRUE(output.view() == value) << byte_count;
-    EXPECT_THAT(client.list_items(), ElementsAre(FieldsAre("name", byte_count)));
+    EXPECT_THAT(client.list_items(), ElementsAre(FieldsAre("name", byte_count, false)));
   }
 }
 

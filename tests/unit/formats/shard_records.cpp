@@ -3,6 +3,7 @@
 #include "catalog/chunk_manifest.h"
 #include "catalog/event_history.h"
 #include "catalog/name_table.h"
+#include "catalog/pinned_bodies.h"
 #include "catalog/program_migration.h"
 #include "catalog/write_history.h"
 #include "execution/attempt_link.h"
@@ -45,6 +46,8 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<AttemptMessage>("AttemptMessage");
   types.add_decoded_type<AttemptOutput>("AttemptOutput");
   types.add_decoded_type<AttemptTotals>("AttemptTotals");
+  types.add_decoded_type<BodyIdentity>("BodyIdentity");
+  types.add_decoded_type<PinnedBodies::Pin>("BodyPin");
   types.add_decoded_type<Buffer>("Buffer");
   types.add_decoded_type<CheckpointPart>("CheckpointPart");
   types.add_decoded_type<format7::State>("CheckpointState");

@@ -28,7 +28,7 @@ std::string make_raster_value() {
 TEST(InputPacking, RestoresTheValueWithAnyRowLength) {
   for (const std::string& value : {make_raster_value(), std::string(8192, '\0'), std::string(131073, '\xff')}) {
     for (const size_t row_length : {size_t{1}, size_t{7}, kRowLength, SIZE_MAX}) {
-      const Buffer body = pack_input(make_input_id(), value, row_length).value();
+      const Buffer body = pack_input(value, row_length).value();
       EXPECT_TRUE(is_packed_input(make_input_id(), body));
       EXPECT_TRUE(unpack_input(body).value().as_string_view() == value) << row_length;
     }
@@ -37,27 +37,30 @@ TEST(InputPacking, RestoresTheValueWithAnyRowLength) {
 
 TEST(InputPacking, ReducesASmoothRasterToAQuarter) {
   const std::string value = make_raster_value();
-  EXPECT_LT(pack_input(make_input_id(), value, kRowLength).value().size(), value.size() / 4);
+  EXPECT_LT(pack_input(value, kRowLength).value().size(), value.size() / 4);
 }
 
 TEST(InputPacking, LeavesOtherValuesUnpacked) {
   std::string noise(100'000, '\0');
   std::ranges::generate(noise, std::mt19937(1));
-  EXPECT_FALSE(pack_input(make_input_id(), noise, kRowLength));
-  EXPECT_FALSE(pack_input(make_input_id(), make_raster_value(), 0));
-  EXPECT_FALSE(pack_input(make_input_id(), "", kRowLength));
-  EXPECT_FALSE(pack_input(make_input_id(), std::string(kMaxPackedInputBytes + 1, '\0'), kRowLength));
+  EXPECT_FALSE(pack_input(noise, kRowLength));
+  EXPECT_FALSE(pack_input(make_raster_value(), 0));
+  EXPECT_FALSE(pack_input("", kRowLength));
+  EXPECT_FALSE(pack_input(std::string(kMaxPackedInputBytes + 1, '\0'), kRowLength));
 }
 
-TEST(InputPacking, APackedBodyIsAnOrdinaryValueOfAnotherInput) {
-  const Buffer body = pack_input(make_input_id(), make_raster_value(), kRowLength).value();
-  EXPECT_FALSE(is_packed_input(make_input_id("other"), body));
-  EXPECT_FALSE(is_packed_input(make_input_item_id({1, 3}, "tile"), body));
+// The client refuses a value that has the tag, so that no task gets other bytes than were submitted.
+TEST(InputPacking, APackedBodyIsRecognizedInEveryInputAndInNoOtherItem) {
+  const Buffer body = pack_input(make_raster_value(), kRowLength).value();
+  EXPECT_TRUE(is_packed_input(make_input_item_id({1, 3}, "other"), body));
+  EXPECT_FALSE(is_packed_input(make_named_item_id("tile"), body));
+  EXPECT_TRUE(has_packing_tag(body.as_string_view()));
+  EXPECT_FALSE(has_packing_tag(make_raster_value()));
 }
 
 TEST(InputPacking, ADamagedBodyNeverGivesAnotherValue) {
   const std::string value = make_raster_value();
-  const Buffer body = pack_input(make_input_id(), value, kRowLength).value();
+  const Buffer body = pack_input(value, kRowLength).value();
   size_t rejected_count = 0;
   for (size_t offset = sizeof(Uid); offset < body.size(); offset += offset < 64 ? 1 : 997) {
     Buffer damaged = Buffer::copy_from(body.as_span());

@@ -61,6 +61,8 @@ add_defect_test(unmarked_incomplete_backup !store_.has_missing_values)
 add_defect_test(trusted_old_disk client_reply)  # About one seed in 500 shows it.
 add_defect_test(skipped_invalidation program_result)
 add_defect_test(skipped_named_invalidation linearizability)
+add_defect_test(stale_body_identity linearizability)
+add_defect_test(unverified_cache_file program_result)
 add_defect_test(retained_ownership one_owner)
 add_defect_test(ignored_depth_rule program_result)
 add_defect_test(unconfirmed_read linearizability)

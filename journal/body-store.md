@@ -1,0 +1,67 @@
+# The body store, shared bodies and data sets
+
+## The problem
+
+In 0.7.0, read-only data was attracted but did not stay. The figures are from the `shared-mesh` workload below, on one host.
+
+- The end of any program released a site's copies of all named items, and a body existed only while a copy did. A desktop beside short programs
+  received one mesh up to 5.5 times, and a second program or night received all of it again.
+- An input's id contains its program's id. Four programs with one mesh uploaded, replicated, archived and distributed it four times.
+- A program's end sorted and scanned every entry of each catalog shard twice: 1.3 s of CPU time with a million names.
+- A `neap put` during a run gave the program a mixture of two meshes, and the manual recommended that way of sharing one.
+
+## The design
+
+Three things were one before, and are now apart.
+
+| Question | Answered by |
+|---|---|
+| Which value is current? | The item's permission, as before. A grant now carries the value's SHA-256 digest (`CacheableGrant`). |
+| Who must keep the bytes? | The item's owner, or for inputs and data sets a pin in `PinnedBodies`, in the catalog shard of the digest |
+| Who happens to have them? | Each site's `BodyStore`, which knows no item, version or program |
+
+Since the store only maps a digest to bytes, it cannot be stale, and P2 needs no new argument. P7 holds because it verifies each body that it returns.
+
+A large input, and each file of a data set, is an ordinary input whose value is a 64-byte reference. The catalog stores, archives, salvages and
+relocates it without knowing that. Only the grant looks inside, and describes the referenced body instead. So binding a data set needs no new kind
+of item, nothing in the module ABI, and nothing in workers, audits, lineage or checkpoints. A version of a data set is an upload of the kind that
+chunked values have, with pins instead of chunks, so its expiry, its replacement and the search for orphans after a recovery are that code too.
+
+### Later users
+
+- **The transfer scheduler** belongs between `BodyExchange::request_body` and `BodyDownload`. Every fetch passes there after the store has missed, and
+  `ChunkRedirect` already names holders without naming an item.
+- **Output blocks** can be bodies with a holder of a third kind, the result. A client would read them as `get_data_set` does, from all catalog shards at once.
+- **Checkpoint blocks** need a pin that survives a restart and reports when its file is synced. The store's pins are in memory, and none of its copies counts
+  as saved. With such pins, `ProgramFiles` and the sharing key below would go, and a program's archive would cost no disk space of its own.
+- **A logged task** can name an input by the digest in `Item::identity`, since a program's pin outlives its log.
+
+## Options
+
+| Decision | Chosen | Rejected, and why |
+|---|---|---|
+| The name of a value | A digest beside the random version | The digest as the version: it has 128 bits, and a value that returns would repeat its version. |
+| Who hashes a named item | Its owner, after a client's put, a seal, or the release of a copy that was still current. Grants never wait. | Every write: hot items would pay 0.7 ms a megabyte and fill the disk with dead versions. The client alone: it misses items that programs write. |
+| Where hashing runs | On the event loop, 256 KiB a step | A thread: the simulator could not run the same code. Files have a thread, apart from the checkpoints'. |
+| Where equal inputs meet | In the shard of the digest | In the shard of the key, which needs no references: all 60 programs' `terrain` would be in one shard, and a renamed file would be uploaded again. |
+| A body with no pin | Moves to the store of the shard's primary | Staying in the shard for days: every move of the shard would carry it, and it would need a second quota. |
+| Whether servers verify an uploaded digest | No. The client adds checksums before it hashes, and they travel with the bytes. | It costs the busiest sites 0.7 s a gigabyte, and only a holder of the cluster key could lie. |
+| A third copy of a stored data set | None, as for named items | Each submission would write three more copies of a 40 GB mesh before it is acknowledged. |
+| The tag of a packed input | A constant, which the client refuses in users' values | Derived from the program's id, as before: equal terrains had different bodies. |
+
+A reference to a body that a recovery has lost would make a download wait forever. So a reference records the recoveries before its pin, and a grant after
+a later one reports the file as lost. That also fails programs whose files have survived; asking each body's shard would need a new message for a rare event.
+
+Sharing the pins alone left three per-program costs. Each has a small mechanism:
+
+| Cost | Mechanism |
+|---|---|
+| Clients that submit at once all upload | The first one is told to upload, and the others wait for it, 1 s and 50 ns a byte at most |
+| Each program's first reader fetches from the server | The server redirects it to the first reader of an earlier program |
+| Each program's archive goes to a third site | The archives of equal bodies take turns, and a holder copies the blocks from its own disk |
+
+## What is left
+
+- A server's archive of a program's inputs is on its disk once for each program, and a server that spills keeps a second copy of its bodies.
+- Frames do not go to the sites that have their bodies, and a site serves others only the bodies that a program there still uses.
+- The use order of files is lost in a restart, after which the oldest file goes first.

@@ -1,0 +1,164 @@
+#include "client/input_upload.h"
+
+#include <fmt/format.h>
+#include <neap/value.h>
+
+#include <future>
+
+#include "client/data_directory.h"
+#include "client/data_set_operations.h"
+#include "memory/input_packing.h"
+#include "memory/input_reference.h"
+
+namespace neap {
+namespace {
+
+using Code = ClientError::Code;
+
+/// Sharing a smaller input saves less than its pin and its second request cost.
+constexpr size_t kMinReferencedInputBytes = size_t{64} << 10;
+/// One thread packs about as fast as a link of 1 Gbit/s sends.
+constexpr size_t kPackingThreadCount = 4;
+
+class InputUploader {
+ public:
+  InputUploader(RequestChannel& channel, const ProgramUid& program)
+      : channel_(channel),
+        program_(program),
+        bodies_(channel, program, catalog::BodyHolderKind::kProgram),
+        puts_(channel) {}
+
+  void put_value(const std::string& key, const Buffer& value) {
+    const ItemId input = make_input_item_id(program_, key);
+    if (!indexes_.insert(input.index).second) {
+      throw ClientError(Code::kInvalid, fmt::format("input key {:?} has the hash of another key", key));
+    }
+    input_shards_.insert(input.directory_shard);
+    puts_.start_upload(catalog::PutInput{program_, key, value}, value.size());
+  }
+
+  void add_inputs(const std::vector<SubmissionInput>& inputs) {
+    std::deque<std::pair<std::string, std::future<HashedBody>>> pending_bodies;
+    const auto upload_pending_bodies = [&](size_t remaining_count) {
+      for (; pending_bodies.size() > remaining_count; pending_bodies.pop_front()) {
+        add_body(pending_bodies.front().first, pending_bodies.front().second.get());
+      }
+    };
+    for (const SubmissionInput& input : inputs) {
+      std::string value = input.produce_value ? input.produce_value() : input.value;
+      check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
+      if (has_packing_tag(value)) {
+        throw ClientError(Code::kInvalid,
+                          fmt::format("input '{}' starts with the 16 bytes that mark a packed input", input.key));
+      }
+      auto make_body = [&input, value = std::move(value)] {
+        const std::optional<Buffer> packed = pack_input(value, input.row_length);
+        return HashedBody(packed ? *packed : Buffer::copy_from(value));
+      };
+      const bool is_raster = input.row_length > 0;
+      pending_bodies.emplace_back(
+          input.key, std::async(is_raster ? std::launch::async : std::launch::deferred, std::move(make_body)));
+      upload_pending_bodies(is_raster ? kPackingThreadCount - 1 : 0);
+    }
+    upload_pending_bodies(0);
+  }
+
+  void add_directory(const std::string& name, const std::filesystem::path& directory) {
+    std::vector<DataFile> files = list_directory(directory);
+    for (DataFile& file : files) {
+      read_parts(directory, file, [&](const HashedBody& part, size_t part_index) {
+        add_body(internal::make_data_part_key(name, file, part_index), part);
+      });
+    }
+    add_index(name, files);
+  }
+
+  /// The program's own pins keep the version, whatever happens to the name.
+  void add_stored_data_set(const std::string& name) {
+    use_latest_version(channel_, name, [&](const std::vector<DataFile>& files) {
+      std::set<Sha256Digest> digests;
+      for (const DataFile& file : files) {
+        digests.insert(file.part_digests.begin(), file.part_digests.end());
+      }
+      const std::optional<uint64_t> recovery_count = bodies_.pin_stored_bodies(digests);
+      if (!recovery_count) {
+        return false;
+      }
+      for (const DataFile& file : files) {
+        const uint64_t stride = file.get_part_stride();
+        for (size_t index = 0; index < file.part_digests.size(); ++index) {
+          const auto byte_count = static_cast<uint32_t>(std::min(stride, file.byte_count - index * stride));
+          put_reference(internal::make_data_part_key(name, file, index),
+                        {file.part_digests[index], byte_count, /*is_archived=*/false, *recovery_count});
+        }
+      }
+      add_index(name, files);
+      return true;
+    });
+  }
+
+  std::set<ShardId> finish_uploads() {
+    bodies_.finish_uploads();
+    puts_.finish_uploads();
+    return input_shards_;
+  }
+
+ private:
+  void put_reference(const std::string& key, const InputReference& reference) {
+    put_value(key, encode_input_reference(make_input_item_id(program_, key), reference));
+  }
+
+  void add_body(const std::string& key, const HashedBody& body) {
+    if (body.bytes.size() < kMinReferencedInputBytes) {
+      return put_value(key, body.bytes);
+    }
+    put_reference(key, {body.digest, static_cast<uint32_t>(body.bytes.size()), /*is_archived=*/true});
+    input_shards_.insert(make_body_item_id(body.digest).directory_shard);
+    bodies_.add_body(body, make_input_item_id(program_, key));
+  }
+
+  /// Also adds the files that are not one part.
+  void add_index(const std::string& name, const std::vector<DataFile>& files) {
+    for (const DataFile& file : files) {
+      if (file.part_digests.empty()) {
+        put_value(internal::make_data_file_key(name, file.path), {});
+      } else if (file.part_digests.size() > 1) {
+        put_reference(internal::make_data_file_key(name, file.path), {.recovery_count = UINT64_MAX});
+      }
+    }
+    add_body(internal::make_data_index_key(name), HashedBody(Buffer::copy_from(encode_value(files))));
+  }
+
+  RequestChannel& channel_;
+  ProgramUid program_;
+  BodyUploader bodies_;
+  UploadPipeline puts_;
+  std::set<uint64_t> indexes_;
+  std::set<ShardId> input_shards_;
+};
+
+}  // namespace
+
+std::set<ShardId> upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
+                                const Submission& submission) {
+  InputUploader uploader(channel, program);
+  uploader.put_value("", module_code);
+  for (const DataSetBinding& data_set : submission.data_sets) {
+    if (data_set.directory.empty()) {
+      uploader.add_stored_data_set(data_set.name);
+    } else {
+      uploader.add_directory(data_set.name, data_set.directory);
+    }
+  }
+  uploader.add_inputs(submission.inputs);
+  return uploader.finish_uploads();
+}
+
+void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {
+  if (byte_count > max_byte_count) {
+    throw ClientError(Code::kInvalid,
+                      fmt::format("{} has {} bytes, more than the limit of {}", subject, byte_count, max_byte_count));
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_test(store_test USES neap_store neap_platform_simulation)
