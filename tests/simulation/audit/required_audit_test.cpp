@@ -39,6 +39,28 @@ TEST(RequiredAudit, SendsNoInputThatTheBackupHolds) {
   EXPECT_LT(fixture.sum_counter(&EngineCounters::audit_sent_bytes), required_count * kHaloBytes);
 }
 
+TEST(RequiredAudit, OfAVerifiedRunCoverOnlyTheSiteOfItsEntryTask) {
+  const auto count_audits = [](size_t site_count, bool is_verified) {
+    AuditFixture fixture(site_count);
+    Submission ring = AuditFixture::make_ring(200, 4096);
+    ring.is_verified = is_verified;
+    std::map<const SimulatedHost*, int> counts;
+    fixture.cluster.get_simulator().set_fault_point_hook([&](SimulatedHost& host, std::string_view name) {
+      if (name == "audit.required") {
+        ++counts[&host];
+      }
+    });
+    fixture.run_program(ring);
+    EXPECT_THAT(fixture.read_counter(&EngineCounters::committed_frame_count), testing::Each(testing::Gt(0)));
+    return counts;
+  };
+  EXPECT_THAT(count_audits(8, false), testing::SizeIs(8));
+  EXPECT_THAT(count_audits(8, true), testing::SizeIs(2));
+  // Such a run may be published unconfirmed, so its later tasks are audited too.
+  EXPECT_THAT(count_audits(2, true),
+              testing::AllOf(testing::SizeIs(2), testing::Each(testing::Pair(testing::_, testing::Gt(1)))));
+}
+
 TEST(RequiredAudit, ALongTaskWithoutValuesDoesNotVouchForOneWithValues) {
   const Submission fibonacci{NEAP_MODULE_DIRECTORY "/fibonacci.so", {"8"}};
   const std::string expected_output = AuditFixture::compute_expected_output(fibonacci);
