@@ -1,5 +1,7 @@
 # When to flush
 
+This is revised by [flush-slack.md](flush-slack.md).
+
 ## Problem
 
 With [loans](loans.md), flushes were the night's largest traffic: 155 of 313 GB on **separate machines**, and 130 of 329 GB in

@@ -1,0 +1,60 @@
+# Flushing less while a program can absorb a stall
+
+This revises the rule of [flush-interval.md](flush-interval.md).
+
+## Problem
+
+The full night without verification, on **separate machines**, flushed 460 GB for 30 GB of state, to insure against six crashes.
+Its checkpoints account for about 164 GB of that: a checkpoint has always been a flush, whose bytes the backup writes to its disk
+from memory. The other 300 GB had two causes.
+
+- The loss counted all cores of the forecast three times, which is 1,050 for the largest. A crash stalls only the members that it
+  hits, and other members use their cores meanwhile. By the formula, that forecast flushed every 4 to 5 s.
+- A site that one forecast fills reaches the replay bound of 8 s after 8 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Young's formula alone, with the true cores and no bound | Rejected on paper. It gives 34 s for the largest member. But a makespan is a maximum: if a member catches up at 30%, the night's last crashes add about T² / 54 seconds for an interval T, which is 24 s at 36 s. The bytes are worth about 4 s |
+| **Slack**: a stall counts in full only beyond what the program can still catch up | Built. The remaining time comes from the progress that anchors already report |
+| Skip a flush shortly before a checkpoint or the end | Built: the time until then replaces half of the age. Not measured alone |
+| 20 ns a byte instead of 10 | Built. The daemons take 4.5 to 7 ns, and the kernel and the tunnel up to 16. Not measured alone |
+| A lower prior of the crash rate | Not changed. Among 420 sites, observation outweighs the prior after 2.4 s. In a small pool it is what makes the second crash cheap |
+| A longer age limit, loan lifetime or log ratio | Not changed. In the night, the checkpoint comes first, and halos reach four times the state after 55 s. In a night of hours they are the binding limits, and they bound memory |
+| Members on one site | They needed no rule: their loss is only their replay, so the bound was their only cause, and slack lifts it |
+| Fewer flushes of states of 2 to 10 MB | Dropped. The night has few, and `Lineage.IncompleteBackupReplaysFromTheBodiesOfItsPredecessor` no longer reached its fetch |
+
+## Gain by itself
+
+**Simulated**: `simulate_night --round-stride 4`, which is 52 sites with one crash every 30 s. That is eight times the full night's
+rate for each site. *Before* is `--set stall_slack_fraction=0,flush_byte_cost_fraction=0.1`, which already skips a flush before a
+checkpoint. Each cell is one run. The rule was tuned on seeds 5 and 6.
+
+| Seed | Rule | Flushed | Sent | Daemons; kernel | Longest stall | Makespan |
+|---|---|---|---|---|---|---|
+| 5 | Before | 53.9 GB | 135 GB | 1,853; 2,561 s | 3.5 s | 174.0 s |
+| | First version | 29.7 | 111 | 1,726; 2,269 | 17.4 | 175.8 |
+| | **Built** | 33.7 | 120 | 1,788; 2,399 | 6.4 | 174.9 |
+| 6 | Before | 69.5 | 164 | 2,100; 2,998 | 10.2 | 198.2 |
+| | First version | 38.1 | 131 | 1,927; 2,601 | 20.0 | 203.0 |
+| | **Built** | 40.1 | 133 | 1,933; 2,620 | 9.1 | 195.0 |
+| 22 | Before | 52.8 | 143 | 1,911; 2,824 | 5.9 | 177.5 |
+| | **Built** | 30.6 | 121 | 1,779; 2,509 | 10.2 | 179.6 |
+| 8, no crash | Before | 50.7 | 142 | 1,980; 2,738 | | 192.2 |
+| | **Built** | 29.4 | 119 | 1,859; 2,458 | | 188.9 |
+
+So flushes fall by 37 to 42%, all bytes by 12 to 19% and the daemons' time by 4 to 8%. **With crashes at this rate, the makespan
+does not change**: longer stalls take what the bytes give. Without crashes it fell by 1.7%. The full night should lie between
+these, and has not been run. The peak of held bytes rose by 3 to 21%, since loans live longer. A program that fills its pool has
+no slack, and gains nothing.
+
+## Wrong guesses
+
+- **That a stall within the slack is nearly free.** The first version counted a tenth of the attempt's cores for it, and was
+  slower in all four pairs of runs, by 0.2 to 3.7%. Other work does not fill a stalled member's cores well. The rule now counts up
+  to eight sites, about the span of a large member. The true span is known only to the site that plans the collection.
+- **That slack is proportional to the remaining time.** A stall of 8 s then came 22 s before the end. The backfill ends with the
+  night, so the slack also has the remaining fraction as a factor.
+- **That flushes serve only failovers.** The samples of logged tasks wait for a flush, and their debt is bounded, so a site of 32
+  workers would have had a sixth of its audits. Slack now ends where that debt is full, and a site with a wrong result has none.
