@@ -187,9 +187,10 @@ struct ReportSiteFailure {  // -> Done
   uint64_t leave_incarnation = 0;  ///< Of the process that left, or 0 if it is unknown.
 };
 
-using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
-                             CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart,
-                             GetModule, ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage, PinBody>;
+using Request =
+    std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
+                 CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart, GetModule,
+                 ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage, PinBody>;
 
 struct Done {};
 
