@@ -87,25 +87,10 @@ class RiverTracer {
       }
     }
     for (size_t index = 0; const Branch& branch : branches) {
-      const int direction = find_direction(reaches[index], longest);
-      const std::vector<Cell>& reach = reaches[index++].cells;
-      Role& role = roles[branch.section];
-      if (branch.section == nullptr || (direction < 0 && is_open(*branch.section))) {
-        role = Role::kOutlet;
-      } else if (!is_open(*branch.section) || has_inflow(*branch.section, 1)) {
-        role = Role::kEntry;
-      } else if (direction > 0 || is_stage_wall_[branch.section->front()] ||
-                 // An inflow that is only near the end may be a lateral one above the outlet.
-                 (has_inflow(*branch.section, kAdjacentDistance) &&
-                  supports_direction(fit_channel_trends(terrain_, reach).banks, 1))) {
-        role = Role::kRising;
-      } else if (branch.is_perched) {
-        role = is_falling_clearly(faces_[branch.section->front()]) ? Role::kFloodplain : Role::kRising;
-      } else {
-        role = Role::kUndetermined;
-      }
-      if (branch.section != nullptr && branches.size() > 2 && reach.size() < kProfileLength) {
-        correct_outlet_slope(*branch.section, reach);
+      const Reach& reach = reaches[index++];
+      roles[branch.section] = branch.section == nullptr ? Role::kOutlet : judge_end(branch, reach, longest);
+      if (branch.section != nullptr && branches.size() > 2 && reach.cells.size() < kProfileLength) {
+        correct_outlet_slope(*branch.section, reach.cells);
       }
     }
     return roles;
@@ -121,6 +106,30 @@ class RiverTracer {
     const auto has_banks = [&](Cell cell) { return find_cross_section(terrain_, cell, bank_height_m_).has_value(); };
     course = course.first(std::min(course.size(), kMinReachLength));
     return has_banks(course.front()) || 2 * std::ranges::count_if(course, has_banks) > std::ssize(course);
+  }
+
+  [[nodiscard]] Role judge_end(const Branch& branch, const Reach& reach, const ChannelTrends& longest) const {
+    const Section& section = *branch.section;
+    if (!is_open(section)) {
+      return Role::kEntry;
+    }
+    const int direction = find_direction(reach, longest);
+    if (has_inflow(section, 1)) {
+      return direction < 0 ? Role::kUndetermined : Role::kEntry;
+    }
+    if (direction != 0) {
+      return direction < 0 ? Role::kOutlet : Role::kRising;
+    }
+    // An inflow that is only near the end may be a lateral one above the outlet, or one beyond the junction.
+    const bool is_fed = reach.junction_index >= kMinReachLength && has_inflow(section, kAdjacentDistance) &&
+                        supports_direction(fit_channel_trends(terrain_, reach.cells).banks, 1);
+    if (is_fed || is_stage_wall_[section.front()]) {
+      return Role::kRising;
+    }
+    if (branch.is_perched) {
+      return is_falling_clearly(faces_[section.front()]) ? Role::kFloodplain : Role::kRising;
+    }
+    return Role::kUndetermined;
   }
 
   /// The cells beyond a near junction have the other channel's slope, so those before it must have their share.
