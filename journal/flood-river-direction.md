@@ -22,3 +22,21 @@ error, which gives the `river_outlets` line for each answer. The results show ea
 - An only inflow within 8 cells of an end was first taken as the entry. That reversed 2 of the first 60 random rivers, whose inflow was beside the outlet. The banks must now agree.
 - An end counted as a channel only if most of its first 16 cells had banks. Side channels of 5 cells then passed for floodplain, and drained up to 23%.
 - Least squares on the banks made the gap at a confluence look like noise. The banks have a median fit.
+- Two batches of fresh seeds each found further errors: a reach of 5 cells that took the river's slope from the cells beyond its junction; a steep outlet that an inflow
+  7 cells above it closed; a levee's crest that the shortened path skipped; and a pool that kept an end open beside an inflow on the outline.
+
+**Result**, on seeds that were not used before the last change, with `--sequential` on one host. `tests/cluster/random_rivers.py` has the two generators. A river is wrong if 1% of its
+inflows leaves at another edge than its outlets, or if an outlet holds water back. The crops are random boxes around a point of a channel in four real terrains (a gully,
+a small catchment, SRTM mountains and a tidal marsh), and are compared with the discharges across the same box in the whole terrain.
+
+| Rivers | 0.7.0: right, refused, wrong | Now: right, refused, wrong | Refusals that were right with their line |
+|---|---|---|---|
+| 120 straight, seeds from 3000 | 86, 23, 11 | 40, 80, 0 | 79 |
+| 120 winding, seeds from 3000 | 95, 19, 6 | 60, 59, 1 | 58 |
+| 74 crops | 60, 7, 7 | 52, 22, 0 | 21 |
+
+The generators favour nearly level rivers, and 16 of the crops' refusals are in the marsh. The wrong and the unresolved cases of this batch were not traced. The crops' zero is partly luck: the two earlier
+batches had 5 and 4 wrong of about 80, and 0.7.0 was wrong on all but one of those too. In the one that was traced, the crop's edge cuts along the channel and the terrain falls across it, so the crop itself does not show that the water stays.
+
+**Cost.** Over half of the generated rivers and 30% of the crops need one more line, and so does `examples/flood/river.toml`. That example's largest depth changes by over 1 cm in 78 of 30,000 cells, by up to 0.31 m, in its north-east
+corner, far from the river. A command that loads 4000 by 4000 generated cells with one inflow takes 7.6 s, where 0.7.0 refused it after 4.4 s (one run each, on a busy host).
