@@ -63,10 +63,39 @@ Results delete_item(Client& client, ArgumentReader& arguments) {
   return {client.delete_item(arguments.read_bytes()) ? "1" : "0"};
 }
 
-Results list_items(Client& client, ArgumentReader& /*arguments*/) {
+Results list_items(Client& client, ArgumentReader& arguments) {
+  const bool lists_data_sets = arguments.read_flag();
   Results results;
   for (const NamedItemInfo& item : client.list_items()) {
-    results.insert(results.end(), {item.name, std::to_string(item.byte_count)});
+    if (item.is_data_set == lists_data_sets) {
+      results.insert(results.end(), {item.name, std::to_string(item.byte_count)});
+    }
+  }
+  return results;
+}
+
+/// Returns nothing if the name is absent.
+Results find_item(Client& client, ArgumentReader& arguments) {
+  const std::optional<NamedItemInfo> item = client.find_item(arguments.read_bytes());
+  return item ? Results{item->is_data_set ? "data_set" : "item"} : Results{};
+}
+
+Results put_data_set(Client& client, ArgumentReader& arguments) {
+  const std::string_view name = arguments.read_bytes();
+  client.put_data_set(name, arguments.read_bytes());
+  return {};
+}
+
+Results get_data_set(Client& client, ArgumentReader& arguments) {
+  const std::string_view name = arguments.read_bytes();
+  client.get_data_set(name, arguments.read_bytes());
+  return {};
+}
+
+Results list_data_set(Client& client, ArgumentReader& arguments) {
+  Results results;
+  for (const DataFileInfo& file : client.list_data_set(arguments.read_bytes())) {
+    results.insert(results.end(), {file.path, std::to_string(file.byte_count)});
   }
   return results;
 }
@@ -80,6 +109,10 @@ Results submit_program(Client& client, ArgumentReader& arguments) {
   submission.is_verified = arguments.read_flag();
   if (const int64_t deadline_unix_ms = arguments.read_integer(); deadline_unix_ms != 0) {
     submission.deadline = std::chrono::system_clock::time_point(milliseconds(deadline_unix_ms));
+  }
+  submission.data_sets.resize(arguments.read_integer());
+  for (DataSetBinding& binding : submission.data_sets) {
+    binding = {arguments.read_string(), arguments.read_bytes()};
   }
   while (arguments.has_more()) {
     SubmissionInput& input = submission.inputs.emplace_back();
@@ -167,6 +200,10 @@ Results run_method(Client& client, std::string_view method, ArgumentReader argum
       {"get_item", get_item},
       {"delete_item", delete_item},
       {"list_items", list_items},
+      {"find_item", find_item},
+      {"put_data_set", put_data_set},
+      {"get_data_set", get_data_set},
+      {"list_data_set", list_data_set},
       {"submit_program", submit_program},
       {"get_program", get_program},
       {"wait_for_program", wait_for_program},

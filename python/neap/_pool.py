@@ -36,6 +36,12 @@ def _encode_path(subject: str, path: Path | None) -> bytes:
     return encoded_path
 
 
+def _encode_directory(directory: Path) -> bytes:
+    if not os.fspath(directory):
+        raise InvalidError("the directory is an empty string")
+    return _encode_path("directory", directory)
+
+
 def _format_argument(argument: object) -> str:
     if isinstance(argument, (str, os.PathLike)):
         return os.fsdecode(argument)
@@ -92,6 +98,9 @@ class Pool(MutableMapping[str, Value]):
         if not int(bytes(self._connection.call_method("delete_item", _check_string("name", name))[0])):
             raise NotFoundError(f"there is no item {name!r}")
 
+    def __contains__(self, name: object) -> bool:
+        return isinstance(name, str) and self._connection.call_method("find_item", name) == [b"item"]
+
     def __iter__(self) -> Iterator[str]:
         return iter(self.list_items())
 
@@ -108,8 +117,23 @@ class Pool(MutableMapping[str, Value]):
 
     def list_items(self) -> dict[str, int]:
         """Returns the size in bytes of each item, in name order. It is not a snapshot across names."""
-        results = self._connection.call_method("list_items")
-        return {decode_text(name): int(bytes(size)) for name, size in zip(results[::2], results[1::2])}
+        return self._list_sizes("list_items", False)
+
+    def put_data_set(self, name: str, directory: Path) -> None:
+        """Creates or atomically replaces a data set. It uploads only the contents that the cluster lacks."""
+        self._connection.call_method("put_data_set", _check_string("name", name), _encode_directory(directory))
+
+    def get_data_set(self, name: str, output_directory: Path) -> None:
+        """Writes all files of a data set, or none, to `output_directory`, which must be new or empty."""
+        self._connection.call_method("get_data_set", _check_string("name", name), _encode_directory(output_directory))
+
+    def list_data_set(self, name: str) -> dict[str, int]:
+        """Returns the size in bytes of each file of a data set, in path order."""
+        return self._list_sizes("list_data_set", _check_string("name", name))
+
+    def list_data_sets(self) -> dict[str, int]:
+        """Returns the size in bytes of each data set. They share the names of items, but are not in the mapping."""
+        return self._list_sizes("list_items", True)
 
     def submit(
         self,
@@ -117,6 +141,7 @@ class Pool(MutableMapping[str, Value]):
         arguments: Iterable[Path | float] = (),
         *,
         inputs: Mapping[str, StorableValue] | None = None,
+        data_sets: Iterable[str] | Mapping[str, Path | None] = (),
         name: str = "",
         deadline: datetime | None = None,
         durable: bool = False,
@@ -124,13 +149,23 @@ class Pool(MutableMapping[str, Value]):
     ) -> Program:
         """Uploads and starts a program. The options are those of `neap submit`. Ctrl-C cancels the submission.
 
-        `inputs` are read-only items of up to 64 MiB each. A `deadline` without a time zone is in local time.
+        `inputs` are read-only items of up to 64 MiB each. `data_sets` are the names of stored data sets, or a mapping of
+        names to directories, in which None stands for the stored one. A `deadline` without a time zone is in local time.
         """
         if isinstance(arguments, (str, bytes)):
             raise TypeError(f"arguments is the single string {arguments!r}, expected a list")
         texts = list(map(_format_argument, arguments))
         fields: list[Argument] = [_encode_path("module", module), len(texts), *texts, _check_string("name", name)]
         fields += [bool(durable), bool(verify), _convert_deadline(deadline)]
+        if isinstance(data_sets, str):
+            raise TypeError(f"data_sets is the single string {data_sets!r}, expected a list")
+        directories = data_sets if isinstance(data_sets, Mapping) else dict.fromkeys(data_sets)
+        fields.append(len(directories))
+        for key, directory in directories.items():
+            fields += [
+                _check_string("a data set's name", key),
+                b"" if directory is None else _encode_directory(directory),
+            ]
         for key, value in (inputs or {}).items():
             fields += [_check_string("an input key", key), *encode_value(f"input {key!r}", value)]
         return Program(self._connection, decode_text(self._connection.call_method("submit_program", *fields)[0]))
@@ -154,6 +189,10 @@ class Pool(MutableMapping[str, Value]):
 
     def get_status(self) -> ClusterStatus:
         return parse_cluster_status(bytes(self._connection.call_method("get_status")[0]))
+
+    def _list_sizes(self, method: str, argument: Argument) -> dict[str, int]:
+        results = self._connection.call_method(method, argument)
+        return {decode_text(name): int(bytes(size)) for name, size in zip(results[::2], results[1::2])}
 
     def _read_item(self, name: str) -> Bytes:
         return self._connection.call_method("get_item", _check_string("name", name))[0]

@@ -185,6 +185,25 @@ def test_module_does_not_read_the_header_of_an_array_as_elements(pool):
         pool.submit(ARRAY_ACTIONS, ["raw"], inputs={"values": array}).result()
 
 
+def test_data_set_is_stored_bound_and_downloaded(cluster, pool, tmp_path):
+    (tmp_path / "mesh/tiles").mkdir(parents=True)
+    (tmp_path / "mesh/tiles/0").write_text("first")
+    arguments = [get_module_path("read_data_set"), ["mesh", "-", "tiles/0"]]
+    with connect(cluster) as cluster_pool:
+        cluster_pool.put_data_set("mesh", tmp_path / "mesh")
+        cluster_pool["item"] = b"value"
+        (tmp_path / "mesh/tiles/0").write_text("second")
+        assert cluster_pool.submit(*arguments, data_sets=["mesh"]).result().text == "first"
+        assert pool.submit(*arguments, data_sets={"mesh": tmp_path / "mesh"}).result().text == "second"
+        assert dict(cluster_pool) == {"item": b"value"} and "mesh" not in cluster_pool
+        assert (cluster_pool.list_data_sets(), cluster_pool.list_data_set("mesh")) == ({"mesh": 5}, {"tiles/0": 5})
+        cluster_pool.get_data_set("mesh", tmp_path / "copy")
+        assert (tmp_path / "copy/tiles/0").read_text() == "first"
+        del cluster_pool["mesh"]
+        with pytest.raises(neap.NotFoundError, match="mesh"):
+            cluster_pool.submit(*arguments, data_sets=["mesh"])
+
+
 def test_output_has_structured_keys(pool):
     output = pool.submit(ARRAY_ACTIONS, ["keys"]).result()
     assert list(output) == ["", ("depth", -1), ("depth", 2), ("depth", 10), "twice"]
