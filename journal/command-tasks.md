@@ -72,7 +72,11 @@ One host, all processes on three cores, load average 30 to 38.
 | `Executor.map` of 1, 10,000 and 100,000 trivial calls, three sites, unverified, conda image of 285 MB, one run | 3.9, 4.3 and 7.4 s |
 | Dask's `Client.map` of 1, 10,000 and 50,000, three workers, one run | 0.02, 20 and 112 s |
 
-The executor's fixed cost is the upload of the image with each program.
+I took the executor's fixed cost for the upload of the image with each program. With sites that cache inputs by digest, on two cores at load average 53, a repeated
+program still took 3.3 to 4.8 s, and 100,000 calls 5.4 s. A second `neap exec` with an image of 429 MB took 4.8 and 5.3 s, against 8.5 s for the first and a target of 2 s. I have
+not profiled these. The client still copies and hashes every part for each submission.
+
+Three commands that sleep 8 s take 8.2 s on three sites, and 24 s when verified, since one half then has one site.
 
 ## Not built
 

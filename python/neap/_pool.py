@@ -149,8 +149,8 @@ class Pool(MutableMapping[str, Value]):
     ) -> Program:
         """Uploads and starts a program. The options are those of `neap submit`. Ctrl-C cancels the submission.
 
-        `inputs` are read-only items of up to 64 MiB each. `data_sets` are the names of stored data sets, or a mapping of
-        names to directories, in which None stands for the stored one. A `deadline` without a time zone is in local time.
+        `inputs` are read-only items of up to 64 MiB each. `data_sets` are the names of stored data sets, or a mapping
+        of names to directories, in which None stands for the stored one. A `deadline` without a time zone is local.
         """
         if isinstance(arguments, (str, bytes)):
             raise TypeError(f"arguments is the single string {arguments!r}, expected a list")
