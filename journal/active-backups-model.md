@@ -42,9 +42,11 @@ In the engine, with seed 41 and, after the semicolon, seed 1:
 |---|---|---|---|---|
 | **Two concurrent runs**, with the flushes and audits of 0.7.0 | 409; 402 | 27.0; 27.5 | 4; 4 | 393; 404 |
 | The same, with a flush about as rare as the parameters allow | 389 | 28.3 | 3 | 285 |
+| The same, with the flush policy and audits of this release | 391 | 28.1 | 3 | 314 |
 | Active, 0.7.0's assignment; plans count the partner | 429; 399 | 26.0; 27.7 | 16; 13 | 189; 185 |
 | Active, chain; plans count the partner | 403; 386 | 27.5; 28.5 | 13; 11 | 181; 192 |
 | Active, strict ring; plans count the partner | 380 | 28.9 | 9 | 179 |
+| Active, mutual pairs; plans count the partner | 416 | 26.7 | 14 | 183 |
 | Active, pairs by speed; plans count the partner | 382 | 28.7 | 9 | 195 |
 | Active, ring by speed; plans count the partner | 367 | 29.7 | 7 | 181 |
 | **Active, ring by speed** | 366; 358 | 29.8; 30.4 | 6; 6 | 184; 177 |
@@ -56,8 +58,9 @@ The two runs are the real implementation. The 28 sites that stay do most of the 
 
 ## The choice
 
-**Active backups win only with a good assignment.** With that of 0.7.0 they are slower than two runs, and with a ring sorted by speed they are 11% faster.
-They are 6% faster than two runs that hardly flush. The gain is in the daemons and the kernel: 0.21 s for each sequential second and execution, against 0.39 s. They give a part of it back in
+**Active backups win only with a good assignment.** With that of 0.7.0 they are no faster than two runs, and with a ring sorted by speed they are 11% faster.
+Against two runs with this release's flushes and audits, which is the fair comparison, **they are 6% faster and send 41% fewer bytes.** That rests on one seed, and on an emulation that leaves out the
+cost of digests and of the checks of step 6. The gain is in the daemons and the kernel: 0.21 s for each sequential second and execution, against 0.39 s with 0.7.0's flushes. They give a part of it back in
 idle cores, 6% against 4%, since primaries pause for their backups 16% of the time.
 
 - **Use a ring sorted by speed.** Sorting is worth about 4%, and costs 53 GB in the storm. A real site learns its speed only after it has worked, so expect less.
@@ -67,7 +70,7 @@ idle cores, 6% against 4%, since primaries pause for their backups 16% of the ti
 - **A longer lag is worse.** A primary then runs ahead and pauses for longer, and its neighbours wait for tokens.
 - **Repetitions must not take all workers.** The backup's own parts of large members then stall.
 
-**The prediction for the full night** is about 365 s against 390 to 410 s, and 1.5 TB before packing against 2.3 to 3.1 TB. That is 6.4 MB for each sequential second and
+**The prediction for the full night** is about 365 s against 390 s, and 1.5 TB before packing against 2.5 TB. That is 6.4 MB for each sequential second and
 execution, where the target is 2 MB after packing. Of the eighth's 184 GB, 58 are channels, 39 the log (mostly halos that loans had kept out of it), 41 moved tiles and catch-ups, and 38 checkpoints.
 So neither design reaches 255 s by itself. Workers still take 1.30 s for each sequential second, which alone caps the efficiency at 38%.
 

@@ -109,3 +109,29 @@ the largest forecast ends last, 164 s after the median one, in the measurement a
   0.26 s. Now only tasks, halos and the runtime's delays for a round are scaled, and each task is charged three messages for each skipped round. Strides of 1 and 4 then gave 50.9 and 51.2%.
 - **The simulator has no hot spot.** Its largest symbol has 6% of the samples. Huge pages gained 7% in one pair of runs. A stride of 4 takes 150 to 200 s against 450 s, and a stride of 8
   about 135 s, since views, flushes and heartbeats remain. The large saving is the eighth.
+
+### Why cores wait
+
+Simulated eighths without verification, on the engine of 47c9845, with seed 41 and, after the semicolon, seed 1. Each row changes one setting.
+
+| Setting | Makespan, s | Workers awaiting tokens, % | Task time in parallel loops, % |
+|---|---|---|---|
+| Defaults | 188; 184 | 5.3; 5.7 | 21; 23 |
+| A round trip of 0.2 ms, and 10 Gbit/s | 184 | 5.5 | 23 |
+| Equal speeds | 189 | 4.6 | 22 |
+| `max_backfill_thread_count=1` | 190; 183 | 6.0; 5.4 | 14; 14 |
+| `lead_exponent=0` | 190 | 5.5 | 23 |
+| `lead_exponent=0.3` | 188; 188 | 4.6; 6.9 | 22; 24 |
+| `part_count_exponent=0.4` | 189 | 5.3 | 22 |
+| `spanning_interference=3` | 187 | 4.8 | 20 |
+| `coupled_share_ratio=32` | 186 | 4.3 | 22 |
+| `min_relative_gain=0.02` | 185 | 3.3 | 21 |
+
+No setting gains more than the 2% by which equal runs differ, so no default changed.
+
+- **The wait for tokens is not the network's.** It stays with a link that is ten times as fast. So a part waits for a neighbour that has not yet computed. A finer threshold for plans
+  lowered the wait most, in one run, which points to unequal loads of the parts. I did not trace it further.
+- **A third of the parallel loops is deliberate.** `compute_task_limit()` gives backfill half of a site's workers, whose loops then use the other cores. Without that rule the night is
+  no shorter. The model charges a helper only 2% of a task, so on real machines the rule may cost more.
+- **The parameters do not make large members end early.** With any `lead_exponent`, the four largest forecasts end in the last 15 s. At 420 sites, under 30 cores await tokens until 110 s, and
+  about 160 from 147 s on.
