@@ -41,6 +41,11 @@ while the pool is under 60% busy. A verified forecast used half of the pool, so 
 
 The cost is that `late` comes later: a lone program on a full pool needs 58% more than its remaining time, where 5% sufficed.
 
+One trial followed, on one host with four one-worker sites on three cores: verified forecasts of 8, 8 and 16 members, with deadlines in 50, 55 and 130 s, sampled every second.
+No forecast was falsely `late`, and the lower bound held in all 201 samples. **The range still missed:** the second forecast ended up to 10 s after it, in 38 of
+its 67 samples, and the third once 0.3 s before. The second had a mean of 2.1 cores, though it had the earliest deadline for most of that time. The estimate assumes that it gets all four.
+The cause was not traced; one of its two runs may have lagged, and the history shows only their sum. The range was not widened to fit this one trial.
+
 ## The other faults of the trial
 
 | Fault | Fix |
