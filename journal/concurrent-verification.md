@@ -39,7 +39,8 @@ and leave a third of the pool idle.
 ## What got worse
 
 - **Three equal sites give a lone forecast three times its unverified time.** No two disjoint sets can do better.
-- A run that loses all its sites used to move to the other half for free if it was the first. Now the other run has usually used that half, and starts again.
+- A run that loses all its sites used to move to the other half for free if it was the first. Now the other run has usually used that half, so a third run is needed.
+  The first version restarted the other run at once, which is faster but discards work at a graceful leave, against P4. Now only a suspension does that.
 - A slow site that is the only one of its run is found after 11 s, as before. That is now a fifth of a 50 s program, which used to take 100 s.
 - An overlap, from a retry on the other half, repeats both runs instead of one.
 

@@ -7,6 +7,9 @@
 namespace neap {
 namespace {
 
+/// That of a site's second suspension in a row: see retry/site_health.cpp.
+constexpr Duration kRepeatedSuspensionPeriod = std::chrono::seconds(30);
+
 /// Returns whether a site with workers is suspect or suspended, and so may work again soon.
 bool has_interrupted_site(const View& view) {
   return std::ranges::any_of(view.sites, [&view](const auto& entry) {
@@ -248,11 +251,17 @@ bool RunVerifier::supply_starved_run(std::span<const SiteId> sites) {
     partition.balance_sites(get_view(), sites, unused_sites);
     return true;
   }
-  if (!has_only_long_suspensions(get_view(), compute_wait_time()) && wait_for_sites()) {
+  // A leave or a crash must cost the other run nothing, but a slow site must not delay the program until that run ends.
+  const bool has_slow_site =
+      has_only_long_suspensions(get_view(), std::min(compute_wait_time(), kRepeatedSuspensionPeriod)) &&
+      std::ranges::any_of(std::views::keys(*get_view().suspensions), [&](SiteId site) {
+        return is_site_active(get_view(), site) && partition.find_run(site) == index;
+      });
+  if (!has_slow_site && (!other_run.has_finished() || wait_for_sites())) {
     return false;
   }
   partition.balance_sites(get_view(), sites, {sites.begin(), sites.end()});
-  restart_run(other_run, "one of its two runs has lost all its sites, so the other gives up half of its own");
+  restart_run(other_run, "one of its runs has lost all its sites, so it shares the rest with a further run");
   services_.platform.reach_fault_point("verification.sites_divided");
   return true;
 }

@@ -7,8 +7,9 @@
 //
 // - If both runs have finished with no agreement, a new pair follows, which avoids the sites that may be faulty. Its
 //   runs are compared with the earlier ones too.
-// - If a run has no working site, it takes sites that the other has not used. If there are none, it waits briefly and
-//   then takes half of the sites, and the other run restarts.
+// - If a run has no working site, it takes sites that the other has not used. If there are none, it waits until the
+//   other has finished, and briefly after that. It then continues on half of the sites, and a third run takes the rest.
+//   Only if its own sites are suspended does the third run replace the other one at once.
 // - If only one site works, the output run has it first. Once one run has finished, the other waits briefly and then
 //   shares the site, provided that an unconfirmed outcome may be published or that the second site is suspended.
 #pragma once

@@ -38,8 +38,11 @@ def check_stored_data(cluster, expected_results):
 def check_restarts(cluster, results):
     """Every unfinished program has restarted from its submission, unless it is durable."""
     history = cluster.run_neap("history").stdout.decode()
-    restarted_count = sum(result["attempt_number"] > 1 for result in results)
-    assert restarted_count == len(results) - len(UNFINISHED_PROGRAMS)
+    # See start_unfinished_programs() for the order.
+    durable_results = results[-2 * len(UNFINISHED_PROGRAMS) : -len(UNFINISHED_PROGRAMS)]
+    for result in results:
+        assert (result["attempt_number"] == 1) == (result in durable_results), result["name"]
+    restarted_count = len(results) - len(durable_results)
     upgrade_lines = [line for line in history.splitlines() if " restarted" in line and "was upgraded" in line]
     assert len(upgrade_lines) >= restarted_count
     assert "rolls back to its checkpoint" not in history

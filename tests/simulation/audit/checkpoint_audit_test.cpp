@@ -11,8 +11,10 @@ class WrongResult : public testing::TestWithParam<bool> {
   void SetUp() override {
     ring_.is_verified = GetParam();
     fixture_.last_program = fixture_.client.submit_program(ring_);
+    int elapsed_s = 0;
     while (fixture_.cluster.get_simulator().get_fault_point_count("checkpoint.committed") < (GetParam() ? 2 : 1)) {
       fixture_.cluster.get_simulator().run_for(1s);
+      ASSERT_LT(++elapsed_s, 25) << "a later checkpoint may be the second of one run";
     }
   }
 
@@ -46,6 +48,8 @@ TEST_P(WrongResult, KeepsACheckpointThatItsSiteHasNoPartIn) {
 TEST_P(WrongResult, DiscardsACheckpointThatItsSiteHasAPartIn) {
   const std::vector<uint64_t> frame_counts = fixture_.read_counter(&EngineCounters::committed_frame_count);
   fixture_.break_site(std::ranges::max_element(frame_counts) - frame_counts.begin());
+  fixture_.wait_for_fault_point("attempt.restarted");
+  EXPECT_EQ(fixture_.cluster.get_simulator().get_fault_point_count("run.finished"), 0) << "no comparison has caused it";
   EXPECT_TRUE(finish_program());
 }
 

@@ -109,18 +109,30 @@ TEST(SlowSite, IsNotInferredFromUnevenTasks) {
   EXPECT_EQ(fixture.count_fault_point("speed.published"), 0);
 }
 
-TEST(SlowSite, CostsAVerifiedProgramUnderAQuarterInAPoolOfThree) {
-  Submission submission = RetryFixture::make_program("phases", 10, 50);
+/// Returns the longest run time of a verified program on three sites of which one is slow, over that on two healthy
+/// ones.
+double measure_verified_slowdown(int round_count) {
+  Submission submission = RetryFixture::make_program("phases", 10, round_count);
   submission.is_verified = true;
   RetryFixture baseline(2, 100ms);
   const std::string expected_output = baseline.run_program(submission);
+  double max_ratio = 0;
   for (uint64_t seed = 0; seed < 12; ++seed) {
     RetryFixture fixture(3, 100ms, seed);
     fixture.break_site(seed % 3, {.slowdown = 10});
     EXPECT_EQ(fixture.run_program(submission), expected_output);
-    // Speed samples take 11 s to find the only site of a run slow, and the baseline takes 50 s.
-    EXPECT_LT(1.0 * fixture.last_run_time / baseline.last_run_time, 1.25) << "seed " << seed;
+    max_ratio = std::max(max_ratio, 1.0 * fixture.last_run_time / baseline.last_run_time);
   }
+  return max_ratio;
+}
+
+TEST(SlowSite, CostsAVerifiedProgramUnderATenthInAPoolOfThree) { EXPECT_LT(measure_verified_slowdown(200), 1.1); }
+
+// Expected to fail: speed samples take 11 s to find the only site of a run slow, and the baseline takes 50 s.
+TEST(KnownBug, SlowSiteCostsAShortVerifiedProgramUnderATenth) {
+  const double ratio = measure_verified_slowdown(50);
+  EXPECT_LT(ratio, 1.25);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 1.1), "ratio");
 }
 
 TEST(SlowSite, RunsAVerifiedProgramThatHasNoOtherSecondSite) {

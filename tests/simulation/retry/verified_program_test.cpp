@@ -110,10 +110,11 @@ TEST_P(VerifiedProgram, WaitsForTheSitesOfARunToRestart) {
   fixture.expect_success(2);
 }
 
-TEST_P(VerifiedProgram, KeepsARunIfOnlyTheSitesOfTheOtherRemain) {
+TEST_P(VerifiedProgram, KeepsBothRunsIfAllSitesOfOneLeave) {
   VerifiedFixture fixture(6, GetParam());
   fixture.leave_sites(fixture.observe_run(GetParam() % 2));
   fixture.expect_success(3);
+  EXPECT_EQ(fixture.count_fault_point("run.finished"), 3) << "every run that started has reached its end";
 }
 
 TEST_P(VerifiedProgram, KeepsARunIfItsOnlySiteIsSlow) {
@@ -129,7 +130,7 @@ TEST_P(VerifiedProgram, LeavesAThrottledSite) {
   fixture.select_fault = [throttled_index](size_t index, const Task& task) {
     return WorkerFault{.slowdown = index == throttled_index && task.frame.low % 10 == 0 ? 100.0 : 1.0};
   };
-  fixture.cluster.get_simulator().run_for(10min);  // Two healthy sites need 160 s.
+  fixture.cluster.get_simulator().run_for(160s + 280s);  // Two healthy sites need 160 s.
   ASSERT_TRUE(fixture.get_info().has_ended());
   fixture.expect_success(3);
 }
