@@ -35,7 +35,13 @@ RunCoordinator::RunCoordinator(const CheckpointServices& services, RunHost& host
       output_(services.journal, program.id, record_.role, records),
       checkpointer_(services, *this, program_checkpointer, index),
       dispute_tracker_(services.platform.loop, services.membership, record_.disputes,
-                       [this](const std::string& reason) { discard_results(reason); }),
+                       [this](const std::string& reason) {
+                         const bool had_finished = has_finished();
+                         discard_results(reason);
+                         if (had_finished && program_.state == ProgramState::kRunning) {
+                           host_.handle_run_result();
+                         }
+                       }),
       progress_key_(make_record_key(record_.role == RunRole::kDigest ? "G" : "g", program.id)) {
   if (const auto saved = records.find(progress_key_); saved != records.end()) {
     progress_ = decode<AttemptTotals>(saved->second);

@@ -35,7 +35,7 @@ class RunHost {
   virtual SiteFilter get_site_filter(size_t run_index) const = 0;
   virtual void record_progress() = 0;
   virtual void record_restart(const std::string& detail) = 0;
-  /// A run has reached kFinished with an outcome that it has computed.
+  /// A run has reached kFinished with an outcome that it has computed, or a timeout has made it withdraw that.
   virtual void handle_run_result() = 0;
   /// Ends all runs. `is_confirmed` means that two runs on disjoint sites have had `outcome`.
   virtual void close_program(Outcome outcome, bool is_confirmed) = 0;

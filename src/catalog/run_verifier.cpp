@@ -119,10 +119,11 @@ void RunVerifier::compare_results() {
   for (size_t index = 0; index < 2; ++index) {
     const RunRecord& run = program_.runs[index];
     const RunRecord& other = program_.runs[1 - index];
-    // Only the site of the entry task has had its required audits: see is_verified_run().
-    if (has_publishable_result(run) && run.result.sites.size() <= 1 && other.state != RunState::kConfirming &&
-        allows_unconfirmed_result(run.result) && lacks_second_site(run.result.sites) &&
-        !((has_interrupted_site(get_view()) || !other.task_sites.sites.empty()) && wait_for_sites())) {
+    // Only the site of the entry task has had its required audits: see is_verified_run(). A second run that has begun
+    // ends on the remaining site, so that the two are still compared.
+    if (has_publishable_result(run) && run.result.sites.size() <= 1 && other.task_sites.sites.empty() &&
+        other.state != RunState::kConfirming && allows_unconfirmed_result(run.result) &&
+        lacks_second_site(run.result.sites) && !(has_interrupted_site(get_view()) && wait_for_sites())) {
       return host_.close_program(run.outcome, false);
     }
   }

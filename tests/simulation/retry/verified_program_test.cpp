@@ -258,8 +258,7 @@ TEST_P(VerifiedProgram, FinishesOnTheLastSiteIfVerificationIsOptional) {
   for (const size_t run_index : {0, 1}) {
     VerifiedFixture fixture(2, GetParam(), true);
     fixture.leave_sites(fixture.observe_run(run_index));
-    // The output run continues on the last site, which the digest run has used too.
-    fixture.expect_success(run_index == 0 ? 2 : 1, false);
+    fixture.expect_success(2, false);  // Both runs end on the last site.
   }
 }
 
