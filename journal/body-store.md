@@ -60,6 +60,34 @@ Sharing the pins alone left three per-program costs. Each has a small mechanism:
 | Each program's first reader fetches from the server | The server redirects it to the first reader of an earlier program |
 | Each program's archive goes to a third site | The archives of equal bodies take turns, and a holder copies the blocks from its own disk |
 
+## Measurements
+
+One host: three servers and three desktops with emulated office links, on four cores that also ran other work. So the evidence is bytes, as
+multiples of a mesh of 64 items of 4 MiB, and not times. Each figure is one run. Those of 0.7.0 are from the study that found the problem, in which
+the reuse rows had 512 MiB and Zipf reads that touched 0.8 of the mesh.
+
+| | 0.7.0 | Now | Target |
+|---|---|---|---|
+| A desktop receives: first program, which reads every item | 0.81 for 0.8 | 1.02 | 1.05 |
+| The same, second program | 0.82 | 0.017, all reads from memory | 0.02 |
+| The same, after all desktops have left and rejoined | 0.82 | 0.017, all reads from disk | 0.02 |
+| Four concurrent readers of named items: each desktop receives; the servers send | 1.9; 2.4 | 1.09; 1.01 | |
+| Four programs with equal inputs: the servers send | 19.6 | 3.12 | 3 |
+| The same: each desktop receives; archives written | 4.7; 15.1 | 1.23; 9.5 to 12 | |
+
+The remaining 0.017 is the traffic of 1,920 tasks. The servers' three meshes are one for the backups, one for the third copies and one for the readers. The
+three mechanisms above were built together, so their separate gains are not measured.
+
+In one run with Zipf reads, on a host whose disk was saturated, a second night fetched 0.12 meshes, although the first two programs had fetched 1.02. A leave
+does not wait for the cache's writes, which is the likely cause.
+
+## Wrong guesses
+
+- A skipped upload also shortened the client's wait for the third copy, which was derived from the upload's duration. It now follows the bytes.
+- Including `data_set.h` in `neap.h` recompiled every module in all its variants, for a header that few need. It is a separate include.
+- A test that destroyed both replicas of a body's shard hung, because one program's record was in the same two sites, and a program that has never had a
+  checkpoint is not adopted. That limit is older than this design.
+
 ## What is left
 
 - A server's archive of a program's inputs is on its disk once for each program, and a server that spills keeps a second copy of its bodies.

@@ -1,6 +1,8 @@
 #include "client/data_directory.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -11,6 +13,8 @@ namespace neap {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kStagingPrefix = ".neap-partial-";
 
 [[noreturn]] void fail_path(const fs::path& path, std::string_view reason) {
   throw ClientError(ClientError::Code::kInvalid, fmt::format("{}: {}", path.string(), reason));
@@ -114,10 +118,19 @@ void check_files(const std::vector<DataFile>& files) {
 
 DirectoryWriter::DirectoryWriter(fs::path output_directory) try : output_directory_(std::move(output_directory)) {
   is_output_directory_new_ = fs::create_directories(output_directory_);
-  if (!fs::is_empty(output_directory_)) {
-    fail_path(output_directory_, "the output directory is not empty");
+  lock_ = FileDescriptor(output_directory_, O_RDONLY | O_DIRECTORY);
+  const bool is_locked = ::flock(lock_.get_number(), LOCK_EX | LOCK_NB) == 0;
+  if (!is_locked && errno == EWOULDBLOCK) {
+    fail_path(output_directory_, "another process is writing a data set to it");
   }
-  std::string staging_path = output_directory_ / ".neap-partial-XXXXXX";
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(output_directory_), {})) {
+    if (!is_locked || !path.filename().string().starts_with(kStagingPrefix)) {
+      fail_path(output_directory_,
+                fmt::format("the output directory is not empty: it has {:?}", path.filename().string()));
+    }
+    fs::remove_all(path);
+  }
+  std::string staging_path = output_directory_ / fmt::format("{}XXXXXX", kStagingPrefix);
   if (::mkdtemp(staging_path.data()) == nullptr) {
     fail_system_call(output_directory_);
   }

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <functional>
 
+#include "base/system_call.h"
 #include "client/body_uploader.h"
 
 namespace neap {
@@ -40,6 +41,7 @@ class DirectoryWriter {
 
   std::filesystem::path output_directory_;
   std::filesystem::path staging_directory_;
+  FileDescriptor lock_;  ///< Of the output directory. A subdirectory that exists without it is from a killed process.
   bool is_output_directory_new_ = false;
   std::filesystem::path path_;  ///< Of `stream_`, relative to the two directories.
   std::ofstream stream_;

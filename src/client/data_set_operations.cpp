@@ -109,6 +109,33 @@ void use_latest_version(RequestChannel& channel, std::string_view name,
   throw ClientError(Code::kUnavailable, fmt::format("timed out: data set '{}' was replaced during every read", name));
 }
 
+bool has_lost_file(RequestChannel& channel, std::string_view name, const std::set<ShardId>& emptied_shards) {
+  const auto has_all_bodies = [&](const std::vector<DataFile>& files) {
+    for (const DataFile& file : files) {
+      for (const Sha256Digest& digest : file.part_digests) {
+        bool is_lost = false;
+        if (emptied_shards.contains(make_body_item_id(digest).directory_shard) &&
+            !await_item(channel.start_request(catalog::GetItem{make_body_name(digest), 0, 0}), is_lost)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  };
+  try {
+    if (!emptied_shards.empty()) {
+      use_latest_version(channel, name, has_all_bodies);
+    }
+    return false;
+  } catch (const ClientError& error) {
+    // kNotFound and kInvalid mean that it has been deleted, or replaced by a plain item, since it was listed.
+    if (error.get_code() != Code::kLost && error.get_code() != Code::kNotFound && error.get_code() != Code::kInvalid) {
+      throw;
+    }
+    return error.get_code() == Code::kLost;
+  }
+}
+
 void put_data_set(RequestChannel& channel, std::string_view name, const std::filesystem::path& directory,
                   const Uid& upload_id) {
   check_data_set_name(name);

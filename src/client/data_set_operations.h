@@ -17,6 +17,8 @@ void put_data_set(RequestChannel& channel, std::string_view name, const std::fil
 void get_data_set(RequestChannel& channel, std::string_view name, const std::filesystem::path& output_directory);
 std::vector<DataFileInfo> list_data_set(RequestChannel& channel, std::string_view name);
 
+/// Returns whether a recovery that emptied `emptied_shards` has lost a file of the data set `name`.
+bool has_lost_file(RequestChannel& channel, std::string_view name, const std::set<ShardId>& emptied_shards);
 void check_data_set_name(std::string_view name);
 /// Calls `try_version` with the files of the latest version until it returns true. It returns false if a body is
 /// missing.

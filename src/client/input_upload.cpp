@@ -33,7 +33,7 @@ class InputUploader {
     if (!indexes_.insert(input.index).second) {
       throw ClientError(Code::kInvalid, fmt::format("input key {:?} has the hash of another key", key));
     }
-    input_shards_.insert(input.directory_shard);
+    uploaded_.shards.insert(input.directory_shard);
     puts_.start_upload(catalog::PutInput{program_, key, value}, value.size());
   }
 
@@ -97,10 +97,10 @@ class InputUploader {
     });
   }
 
-  std::set<ShardId> finish_uploads() {
+  UploadedInputs finish_uploads() {
     bodies_.finish_uploads();
     puts_.finish_uploads();
-    return input_shards_;
+    return uploaded_;
   }
 
  private:
@@ -113,7 +113,8 @@ class InputUploader {
       return put_value(key, body.bytes);
     }
     put_reference(key, {body.digest, static_cast<uint32_t>(body.bytes.size()), /*is_archived=*/true});
-    input_shards_.insert(make_body_item_id(body.digest).directory_shard);
+    uploaded_.shards.insert(make_body_item_id(body.digest).directory_shard);
+    uploaded_.archived_byte_count += body.bytes.size();
     bodies_.add_body(body, make_input_item_id(program_, key));
   }
 
@@ -134,13 +135,13 @@ class InputUploader {
   BodyUploader bodies_;
   UploadPipeline puts_;
   std::set<uint64_t> indexes_;
-  std::set<ShardId> input_shards_;
+  UploadedInputs uploaded_;
 };
 
 }  // namespace
 
-std::set<ShardId> upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
-                                const Submission& submission) {
+UploadedInputs upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
+                             const Submission& submission) {
   InputUploader uploader(channel, program);
   uploader.put_value("", module_code);
   for (const DataSetBinding& data_set : submission.data_sets) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/chunk_manifest.h"
+#include "client/data_set_operations.h"
 
 namespace neap {
 namespace {
@@ -121,7 +122,8 @@ NamedItemInfo describe_stored_item(const std::string& name, uint64_t stored_byte
 void append_list_page(RequestChannel& channel, const catalog::ItemList& page, std::vector<NamedItemInfo>& items) {
   const auto append_item = [&](const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
     const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
-    if (!manifest || *manifest->is_data_set || !has_lost_chunk(channel, *manifest, *page.emptied_shards)) {
+    if (!manifest || !(*manifest->is_data_set ? has_lost_file(channel, name, *page.emptied_shards)
+                                              : has_lost_chunk(channel, *manifest, *page.emptied_shards))) {
       items.push_back(describe_stored_item(name, stored_byte_count, metadata));
     }
   };

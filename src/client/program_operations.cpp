@@ -24,6 +24,8 @@ constexpr Duration kMaxProgressInterval = std::chrono::seconds(2);
 constexpr Duration kLongPollInterval = std::chrono::seconds(5);
 /// The time that the last poll of a wait gets for its answer, beyond the wait's timeout.
 constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
+/// Half the rate of a link of 1 Gbit/s.
+constexpr Duration kCopyTimePerByte = std::chrono::nanoseconds(16);
 
 static_assert(WorkDeclaration::kMaxPartCount == catalog::kMaxDeclaredPartCount);
 
@@ -126,21 +128,24 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
                         0);
   creation.finish_uploads();
   catalog::StartProgram start{program};
+  UploadedInputs inputs;
   const TimePoint upload_start_time = channel.get_time();
   try {
-    std::set<ShardId> input_shards = upload_inputs(channel, program, module_code, submission);
+    inputs = upload_inputs(channel, program, module_code, submission);
     WorkDeclaration work = declare_work ? declare_work() : WorkDeclaration{};
     if (work.round_counts.size() > WorkDeclaration::kMaxPartCount) {
       throw ClientError(Code::kInvalid, fmt::format("round_counts has {} elements, but the limit is {}",
                                                     work.round_counts.size(), WorkDeclaration::kMaxPartCount));
     }
-    start = {program, work.total_units, std::move(work.round_counts), std::move(input_shards)};
+    start = {program, work.total_units, std::move(work.round_counts), inputs.shards};
   } catch (...) {
     discard_submission(channel, program);
     throw;
   }
-  // The third copy of the inputs takes about as long as the first.
-  const Duration copy_time = channel.get_time() - upload_start_time;
+  // The third copy of the inputs takes about as long as the first, or as that would have if the cluster had lacked
+  // them.
+  const Duration copy_time = std::max(channel.get_time() - upload_start_time,
+                                      kCopyTimePerByte * static_cast<int64_t>(inputs.archived_byte_count));
   start.max_wait_ms = std::min<int64_t>((channel.get_default_timeout() / 2 + copy_time) / milliseconds(1), INT32_MAX);
   catalog::ProgramStatus status;
   try {

@@ -116,6 +116,7 @@ def test_invalid_data_sets_change_nothing(cluster, tmp_path):
     expect_error("not a data set", "run", READER, "--data-set", "plain", "--", "plain")
     expect_error("occurs twice", "run", READER, "--data-set", "mesh", "--data-set", f"mesh={source}", "--", "mesh")
     expect_error('no data set "mesh"', "run", READER, "--", "mesh")
+    write_tree(tmp_path / "output" / ".neap-partial-killed", {"bed": b"half"})
     cluster.run_neap("get", "mesh", "--output-dir", tmp_path / "output")
     assert read_tree(tmp_path / "output") == FILES
 

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 /// Files are padded to a multiple of this, which direct writes require. Those of disk format 2 are not padded.
 constexpr size_t kSectorBytes = 4096;
+constexpr size_t kMaxPieceSectorCount = 1024;
 constexpr Duration kSpareFileTimeout = std::chrono::seconds(10);
 /// Consecutive writes are started together, so that they share the file system's journal commits.
 constexpr size_t kMaxGroupSize = 32;
@@ -169,22 +170,31 @@ class DiskFileStore final : public FileStore {
     }
   }
 
-  /// Returns the bytes of the file for `contents`, which are valid until the next call.
-  std::span<const std::byte> format_file(const Buffer& contents) {
+  /// Writes the file for `contents` in pieces, since `sectors_` is memory that cannot spill.
+  void write_contents(const FileDescriptor& file, const Buffer& contents) {
     const uint64_t size = contents.size();
-    const size_t sector_count = count_sectors(count_file_bytes(size));
-    sectors_.resize(std::max(sectors_.size(), sector_count));
-    const auto file_bytes = std::as_writable_bytes(std::span(sectors_).first(sector_count));
-    std::byte* end = file_bytes.data();
-    for (const auto bytes :
+    sectors_.resize(std::max(sectors_.size(), std::min(count_sectors(count_file_bytes(size)), kMaxPieceSectorCount)));
+    const auto piece = std::as_writable_bytes(std::span(sectors_));
+    size_t filled_bytes = 0;
+    for (auto bytes :
          {std::as_bytes(std::span(&size, 1)), std::as_bytes(contents.get_checksums()), contents.as_span()}) {
-      end = std::copy_n(bytes.data(), bytes.size(), end);
+      while (!bytes.empty()) {
+        if (filled_bytes == piece.size()) {
+          write_sectors(file, piece);
+          filled_bytes = 0;
+        }
+        const size_t byte_count = std::min(bytes.size(), piece.size() - filled_bytes);
+        std::copy_n(bytes.data(), byte_count, piece.data() + filled_bytes);
+        filled_bytes += byte_count;
+        bytes = bytes.subspan(byte_count);
+      }
     }
-    std::fill(end, file_bytes.data() + file_bytes.size(), std::byte{});
+    const auto last_piece = piece.first(count_sectors(filled_bytes) * kSectorBytes);
+    std::ranges::fill(last_piece.subspan(filled_bytes), std::byte{});
+    write_sectors(file, last_piece);
     if (!contents.is_intact()) {
       throw std::runtime_error("checksum mismatch in memory");
     }
-    return file_bytes;
   }
 
   void check_free_space(const std::vector<Operation>& group) const {
@@ -208,13 +218,14 @@ class DiskFileStore final : public FileStore {
       check_free_space(group);
       std::vector<FileDescriptor> files;
       for (const Operation& write : group) {
-        const std::span<const std::byte> bytes = format_file(write.contents.value_or(Buffer()));
+        const Buffer contents = write.contents.value_or(Buffer());
+        const auto file_bytes = static_cast<off_t>(count_sectors(count_file_bytes(contents.size())) * kSectorBytes);
         const FileDescriptor& file =
-            files.emplace_back(paths.emplace_back(recycler_.take_path(bytes.size())), O_WRONLY | O_CREAT);
+            files.emplace_back(paths.emplace_back(recycler_.take_path(file_bytes)), O_WRONLY | O_CREAT);
         check_system_call(file.get_number(), "open");
-        write_sectors(file, bytes);
-        if (::lseek(file.get_number(), 0, SEEK_END) != std::ssize(bytes)) {
-          check_system_call(::ftruncate(file.get_number(), std::ssize(bytes)), "ftruncate");
+        write_contents(file, contents);
+        if (::lseek(file.get_number(), 0, SEEK_END) != file_bytes) {
+          check_system_call(::ftruncate(file.get_number(), file_bytes), "ftruncate");
         }
       }
       for (const FileDescriptor& file : files) {

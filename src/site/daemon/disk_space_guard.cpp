@@ -6,6 +6,7 @@
 #include "membership/site_record.h"
 #include "platform/real/disk_space.h"
 #include "platform/real/disk_storage.h"
+#include "platform/real/site_file_store.h"
 
 namespace neap {
 namespace {
@@ -42,6 +43,7 @@ bool wait_for_disk_space(RealEventLoop& loop, spdlog::logger& logger, const std:
                          const std::function<bool()>& is_stopping) {
   const std::filesystem::path marker = data_directory / kMarkerFileName;
   std::error_code ignored;  // Opening the store reports an inaccessible directory.
+  release_cache_space(data_directory);
   for (uint64_t check_count = 0;; ++check_count) {
     const bool has_failed = std::filesystem::exists(marker, ignored);
     const uint64_t required_bytes = has_failed ? kMinFreeBytesAfterFailure : kMinFreeBytes;

@@ -232,7 +232,10 @@ TEST_F(SharedBodies, ARecoveryThatLosesAFileFailsItsReadersUntilItIsPutAgain) {
   EXPECT_THAT(wait_for_output(program), testing::HasSubstr("a recovery may have lost"));
   EXPECT_THAT([&] { submit_reader("-"); },
               testing::ThrowsMessage<ClientError>(testing::HasSubstr("lost in a recovery")));
+  const auto is_listed = testing::Contains(testing::Field(&NamedItemInfo::name, "mesh"));
+  EXPECT_THAT(list_items(client), testing::Not(is_listed));
   put_mesh("mesh", body);
+  EXPECT_THAT(list_items(client), is_listed);
   EXPECT_TRUE(wait_for_output(submit_reader("-")) == body);
 }
 

@@ -3,7 +3,11 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
+#include <thread>
+
+#include "platform/real/site_file_store.h"
 
 namespace neap {
 namespace {
@@ -50,6 +54,35 @@ TEST_F(DiskFileStoreTest, ListsOnlyCompleteFilesAfterARestart) {
   EXPECT_FALSE(std::filesystem::exists(directory / "0.partial"));
   EXPECT_TRUE(read_file("kept") == contents);
   EXPECT_FALSE(read_file("removed"));
+}
+
+TEST_F(DiskFileStoreTest, LargeContentsAreWrittenInPieces) {
+  std::string text;
+  while (text.size() < 9'000'000) {
+    text += std::to_string(text.size());
+  }
+  contents = Buffer::copy_from(text);
+  contents.add_checksums();
+  EXPECT_EQ(write_file("large"), "");
+  EXPECT_TRUE(read_file("large") == contents);
+}
+
+TEST_F(DiskFileStoreTest, SiteEmptiesOnlyItsCacheWhenTheSpaceIsNeeded) {
+  std::atomic<bool> is_space_needed = false;
+  store = open_site_file_store(
+      loop, directory, [&](const auto& /*path*/) { return is_space_needed.exchange(false); },
+      std::chrono::milliseconds(1));
+  EXPECT_EQ(write_file("bodies/body"), "");
+  EXPECT_EQ(write_file("block"), "");
+  EXPECT_THAT(store->list_files(), testing::UnorderedElementsAre("block", "bodies/body"));
+  is_space_needed = true;
+  for (int count = 0; count < 60'000 && std::filesystem::exists(directory / "bodies"); ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_FALSE(read_file("bodies/body"));
+  EXPECT_TRUE(read_file("block") == contents);
+  EXPECT_EQ(write_file("bodies/next"), "");
+  store.reset();
 }
 
 TEST_F(DiskFileStoreTest, RemovedFileIsReusedForShorterContents) {
