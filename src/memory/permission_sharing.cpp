@@ -24,9 +24,9 @@ ShardId find_neighbouring_holder(const View& view, std::span<const ShardId> earl
   return found == candidates.end() ? kNoShard : *found;
 }
 
-/// Returns the shards from which the holder at `index` fetches the body.
+/// Returns the shards from which the holder at `index` fetches the body. `grantor` has it, in `grantor_process`.
 BodySources list_body_sources(const MemoryServices& services, const std::vector<ShardId>& holders, uint32_t size,
-                              size_t index, ShardId grantor, bool is_relay) {
+                              size_t index, ShardId grantor, const ProcessId& grantor_process, bool is_relay) {
   const Membership& membership = services.membership;
   if (size > kMaxRelayedBodyBytes) {
     // Downloads skip a holder on the owner's site, and its substitute would have to serve twice as many.
@@ -34,7 +34,7 @@ BodySources list_body_sources(const MemoryServices& services, const std::vector<
     const auto& shards = membership.get_view().shards;
     std::ranges::copy_if(std::span(holders).first(index), std::back_inserter(remote_holders), [&](ShardId holder) {
       const auto config = shards.find(holder);
-      return config == shards.end() || config->second.primary != membership.get_local_process();
+      return config == shards.end() || config->second.primary != grantor_process;
     });
     BodySources sources = choose_body_sources(remote_holders);
     // This unbalances the tree, which pays only if cores are scarcer than links.
@@ -59,18 +59,18 @@ BodySources list_body_sources(const MemoryServices& services, const std::vector<
 /// Returns the grant of the body that `reference` names, for the holder at `index` of `input`.
 CacheableGrant make_referenced_grant(const ItemSpaceContext& context, const Item& input,
                                      const InputReference& reference, size_t index) {
+  const View& view = context.services.membership.get_view();
   const ShardId source = make_body_item_id(reference.digest).directory_shard;
   PermissionGrant grant{.item = input.id, .value = input.state.value, .owner = context.shard_id};
   grant.value.version = make_body_version(reference.digest);
   grant.value.size = reference.byte_count;
   grant.value.is_manifest = reference.byte_count == 0;
   // A download of a body that no shard has would never end. An archived one replaces its reference after a recovery.
-  if (!reference.is_archived &&
-      reference.recovery_count < count_lossy_recoveries(context.services.membership.get_view().recovery)) {
+  if (!reference.is_archived && reference.recovery_count < count_lossy_recoveries(view.recovery)) {
     grant.value = {.is_lost = true};
   }
   grant.body_sources = list_body_sources(context.services, input.state.holders, grant.value.size, index, source,
-                                         /*is_relay=*/false);
+                                         view.shards.at(source).primary, /*is_relay=*/false);
   return {std::move(grant), {reference.digest, source}};
 }
 
@@ -101,8 +101,8 @@ void PermissionSharing::grant_permission(Item& item, const PermissionRequest& re
   const bool is_relay = !state.is_owned || tree_.is_hot_root(item.id, context_.shard_id);
   grant.owner = state.is_owned ? context_.shard_id : state.owner;
   if (request.permission == Permission::kRead && state.value.size > kMaxSmallBodyBytes) {
-    grant.body_sources =
-        list_body_sources(context_.services, state.holders, state.value.size, index, context_.shard_id, is_relay);
+    grant.body_sources = list_body_sources(context_.services, state.holders, state.value.size, index, context_.shard_id,
+                                           context_.services.membership.get_local_process(), is_relay);
   }
   grant.is_relay_shared = is_relay && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
   if (item.identity && request.permission == Permission::kRead) {
