@@ -16,6 +16,18 @@ using std::chrono::milliseconds;
 constexpr uint64_t kMinIntervalPercent = 55;
 constexpr uint64_t kMaxIntervalPercent = 65;
 
+/// Returns the age at which a checkpoint must start if it takes half as long again as `last_duration`.
+Duration compute_latest_start_age(Duration loss_bound, Duration last_duration) {
+  return loss_bound - last_duration * 3 / 2;
+}
+
+/// A state that is too large for the bound is stored for at most half of the time. One that just fits is stored more
+/// often, since that rule would leave its checkpoints no margin.
+Duration compute_min_interval(Duration loss_bound, Duration last_duration) {
+  const Duration latest_age = compute_latest_start_age(loss_bound, last_duration);
+  return latest_age >= last_duration ? std::min(2 * last_duration, latest_age) : 2 * last_duration;
+}
+
 bool has_leaving_site(const View& view) {
   return std::ranges::count(std::views::values(view.sites), SiteState::kLeaving, &SiteInfo::state) > 0;
 }
@@ -93,7 +105,6 @@ bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
   const bool may_be_delayed =
       has_leaving_site(services_.get_view()) || is_large_shard_under_repair(services_.get_view());
   const double fraction = interval_fraction_ * (may_be_delayed ? parameters::checkpoint_leave_interval_factor : 1);
-  // A state that is too large for the bound is stored for at most half of the time.
   Duration interval =
       std::min(std::chrono::duration_cast<Duration>(loss_bound * fraction), loss_bound - 2 * last_duration_);
   if (!state_.checkpoint || lost_copy_count > unrepairable_count_ + 1) {
@@ -102,7 +113,8 @@ bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
   if (state_.max_interval_ns > 0) {
     interval = std::min(interval, Duration(state_.max_interval_ns));
   }
-  return now >= std::min(origin_time_ + std::max(interval, 2 * last_duration_), latest_due_time_);
+  return now >= std::min(origin_time_ + std::max(interval, compute_min_interval(loss_bound, last_duration_)),
+                         latest_due_time_);
 }
 
 bool CheckpointSchedule::is_urgent() const {
@@ -110,7 +122,8 @@ bool CheckpointSchedule::is_urgent() const {
   const Duration loss_bound = services_.get_intervals().compute_loss_bound(get_elapsed_time(now));
   // An earlier primary of the catalog shard may have lost a round too.
   const bool has_lost_round = retry_delay_ > Duration() || latest_due_time_ != TimePoint::max();
-  return now - origin_time_ > (has_lost_round ? loss_bound / 3 : loss_bound * 3 / 4);
+  return now - origin_time_ > (has_lost_round ? loss_bound / 3 : loss_bound * 3 / 4) ||
+         now - origin_time_ >= compute_latest_start_age(loss_bound, last_duration_);
 }
 
 Duration CheckpointSchedule::compute_max_wait(TimePoint absence_time) const {
