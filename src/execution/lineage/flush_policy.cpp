@@ -17,9 +17,15 @@ constexpr double kMeanCheckpointFraction = 0.6;
 constexpr double kMaxCheckpointFraction = 2.0 / 3;
 /// The replay may exceed its bound by this part, if a checkpoint is expected to flush within that time.
 constexpr double kReplayBoundTolerance = 0.25;
+/// Slack extends a replay to at most this part of the mean time between two crashes of a collection's sites.
+constexpr double kMaxStalledFraction = 0.02;
 
 double count_pool_cores(const CrashExposure& exposure) {
   return static_cast<double>(exposure.site_count * std::max(exposure.worker_count, 1U));
+}
+
+double count_collection_cores(const CrashExposure& exposure) {
+  return std::min(exposure.coupled_core_count, parameters::slack_stall_site_count * exposure.worker_count);
 }
 
 double estimate_stalled_core_count(const CrashExposure& exposure) {
@@ -35,8 +41,11 @@ double compute_slack_s(const CrashExposure& exposure, double remaining_time_s, d
   // The samples of logged tasks wait for a flush, and a longer log would lower their share.
   const double max_audited_replay_s =
       Seconds(parameters::max_audit_debt).count() / (audit_fraction * std::max(exposure.worker_count, 1U));
+  // Crashes come in bursts, which the estimate of their rate follows late. So slack needs them to be rare.
+  const double site_count = std::max(count_collection_cores(exposure) / std::max(exposure.worker_count, 1U), 1.0);
+  const double max_rare_replay_s = kMaxStalledFraction / (exposure.crash_rate * site_count);
   return std::min(parameters::stall_slack_fraction * other_share * exposure.remaining_fraction * remaining_time_s,
-                  std::max(max_audited_replay_s - parameters::max_replay_time_s, 0.0));
+                  std::max(std::min(max_audited_replay_s, max_rare_replay_s) - parameters::max_replay_time_s, 0.0));
 }
 
 }  // namespace
@@ -82,10 +91,8 @@ bool FlushPolicy::is_flush_due(const LoggedWork& work, uint64_t state_bytes, con
   if (platform_.trade_offs.flushes_frequently) {
     return run_time_s >= min_run_time_s / kFrequentRateFactor;
   }
-  const double collection_core_count =
-      std::min(exposure.coupled_core_count, parameters::slack_stall_site_count * exposure.worker_count);
-  const double loss_s =
-      run_time_s + estimate_stalled_core_count(exposure) * stall_s + collection_core_count * (replay_time_s - stall_s);
+  const double loss_s = run_time_s + estimate_stalled_core_count(exposure) * stall_s +
+                        count_collection_cores(exposure) * (replay_time_s - stall_s);
   const double exposed_time_s =
       std::min({Seconds(work.age).count() / 2, checkpoint_delay_s, remaining_time_s.value_or(HUGE_VAL)});
   const bool is_worth_cost =

@@ -61,6 +61,14 @@ TEST(FlushPolicy, SlackNeedsRemainingTimeAndOtherAttempts) {
   EXPECT_EQ(find_interval_s(50, 180s), find_interval_s(50, Duration::max())) << "the attempt fills the pool";
 }
 
+TEST(FlushPolicy, SlackNeedsRareCrashes) {
+  const auto find_interval_s = [](double crash_rate) {
+    return find_flush_interval_s({crash_rate, 10, 1, 20, 10}, 1, kStateBytes, {1h});
+  };
+  EXPECT_GT(find_interval_s(1e-4), 16);
+  EXPECT_LE(find_interval_s(5e-4), 8);
+}
+
 TEST(FlushPolicy, SlackDoesNotLowerTheAuditedShare) {
   for (const uint32_t worker_count : {7, 16}) {
     const double interval_s =
