@@ -56,7 +56,8 @@ TEST(FlushPolicy, SlackNeedsRemainingTimeAndOtherAttempts) {
     return find_flush_interval_s({1e-4, 350, 7, site_count, 350}, 7, kStateBytes, {remaining_time});
   };
   const double unreported_s = find_interval_s(240, Duration::max());
-  EXPECT_GT(find_interval_s(240, 180s), 3 * unreported_s);
+  EXPECT_LT(unreported_s, 8);
+  EXPECT_GT(find_interval_s(240, 180s), 17) << "the slack is 2% of the 1,250 s between crashes of 8 sites, less 8 s";
   EXPECT_LT(find_interval_s(240, 20s), 1.5 * unreported_s);
   EXPECT_EQ(find_interval_s(50, 180s), find_interval_s(50, Duration::max())) << "the attempt fills the pool";
 }
