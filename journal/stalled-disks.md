@@ -23,7 +23,8 @@ The request goes through the leader, which orders it with all other changes, and
 - The monitor used to time an empty batch through the queue, with a limit of 10 s. A long queue on a working disk exceeded that too. It now counts completed batches, and needs 5 s with none.
 - Sites on one host stall together. The leader would apply their requests to a draft at once, and commit it when the disk returns, so a harmless pause would end in failovers.
   It therefore first syncs its own disk, and accepts only a request that is repeated at least 0.7 s after that.
-- A stalled leader would never pass that check, so it steps down.
+- A stalled leader would never pass that check, so it steps down. The first version did that unconditionally, which left the pool with no leader while all disks were slow.
+  It now appends an empty entry first, and steps down only if the other voters commit that within 1 s.
 
 ## Results
 

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinSyncAge = std::chrono::milliseconds(700);
 /// A site announces only a stall that has lasted longer, so the sync fell within it.
 constexpr Duration kMaxSyncAge = std::chrono::seconds(4);
+constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(100);
+/// Voters whose disks commit within this time also finish an election.
+constexpr Duration kMaxCommitTime = std::chrono::seconds(1);
 
 bool is_process_live(const View& view, const ProcessId& process) {
   return view.has_process(process) && view.is_site_live(process.site);
@@ -43,6 +46,34 @@ bool has_withdrawn(const View& view, SiteId site) {
   const auto entry = view.withdrawal_view_numbers->find(site);
   return info != nullptr && info->state == SiteState::kSuspect && entry != view.withdrawal_view_numbers->end() &&
          entry->second == info->state_view_number;
+}
+
+void StalledLeaderGuard::set_disk_stalled(bool is_stalled) {
+  if (!is_stalled) {
+    poll_timer_.cancel();
+    probe_.reset();
+  } else if (!poll_timer_.is_pending()) {
+    poll_voters();
+  }
+}
+
+void StalledLeaderGuard::poll_voters() {
+  poll_timer_.start(kLeaderPollInterval, [this] { poll_voters(); });
+  RaftNode& raft = replica_.get_raft();
+  const View& view = replica_.get_view();
+  const TimePoint now = loop_.get_time();
+  if (!raft.is_leader() || !may_withdraw(view, replica_.get_process().site)) {
+    probe_.reset();
+  } else if (probe_ && now <= probe_->deadline) {
+    if (view.number >= probe_->view_number) {
+      raft.step_down(now);
+      replica_.process_raft_output();
+    }
+  } else if (raft.can_propose()) {
+    probe_ = {view.number + 1, now + kMaxCommitTime};
+    raft.propose_entry(view.voters, {});
+    replica_.process_raft_output();
+  }
 }
 
 bool WithdrawalFilter::confirm_stall() {

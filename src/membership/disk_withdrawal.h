@@ -1,7 +1,8 @@
 // A site whose disk has stalled *withdraws*: it asks to be listed as suspect, so that its shards and its vote fail
 // over.
 //
-// 1. The site announces kSuspect, again and again. If it is the leader, it steps down first.
+// 1. The site announces kSuspect, again and again. If it is the leader, it steps down first, once it has seen
+//    that the disks of the other voters work.
 // 2. The leader syncs its own disk, and accepts an announcement that arrives well after that. So a stall that all sites
 //    share, as on one host, moves nothing.
 // 3. The view lists the site as suspect only if may_withdraw() holds. The leader decides that for one site at a time,
@@ -21,6 +22,28 @@ bool may_withdraw(const View& view, SiteId site);
 
 /// Returns whether `site` is suspect because it has withdrawn.
 bool has_withdrawn(const View& view, SiteId site);
+
+/// Step 1, on the leader. If all disks are slow, an election would outlast its timeout again and again. So the leader
+/// appends an empty entry, and steps down only if the other voters commit that promptly.
+class StalledLeaderGuard {
+ public:
+  StalledLeaderGuard(EventLoop& loop, ViewReplica& replica) : loop_(loop), replica_(replica) {}
+
+  void set_disk_stalled(bool is_stalled);
+
+ private:
+  struct Probe {
+    uint64_t view_number = 0;  ///< Of the empty entry.
+    TimePoint deadline;
+  };
+
+  void poll_voters();
+
+  EventLoop& loop_;
+  ViewReplica& replica_;
+  std::optional<Probe> probe_;
+  Timer poll_timer_{loop_};
+};
 
 /// Step 2, on the leader.
 class WithdrawalFilter {

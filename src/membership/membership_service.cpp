@@ -106,10 +106,7 @@ class MembershipService::Components final : public Membership {
 
   void set_disk_stalled(bool is_stalled) {
     sender_.set_disk_stalled(is_stalled);
-    if (is_stalled && replica_.get_raft().is_leader() && may_withdraw(view_, get_local_process().site)) {
-      replica_.get_raft().step_down(platform_.loop.get_time());
-      replica_.process_raft_output();
-    }
+    stalled_leader_guard_.set_disk_stalled(is_stalled);
   }
 
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
@@ -389,6 +386,7 @@ class MembershipService::Components final : public Membership {
   RequestSender sender_;
   SiteDeparture departure_;
   ConflictGuard conflict_guard_;
+  StalledLeaderGuard stalled_leader_guard_{platform_.loop, replica_};
   std::unique_ptr<ViewCoordinator> coordinator_;  ///< Exists on the leader only.
 
   std::optional<std::pair<Origin, RaftMessage>> early_raft_message_;  ///< It waits for the first view of its history.

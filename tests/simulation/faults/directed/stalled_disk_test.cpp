@@ -112,6 +112,8 @@ TEST_P(StalledDisk, MovesNothingIfAllDisksStall) {
   std::iota(indexes.begin(), indexes.end(), 0);
   stall_disks(indexes);
   cluster.run_for(1min);
+  EXPECT_TRUE(cluster.get_client().get_status().has_quorum)
+      << "the leader has stepped down, with no possible successor";
   // A shared disk completes the syncs of all sites at about the same time.
   for (const size_t index : indexes) {
     cluster.get_site(index).set_disk_stalled(false);
