@@ -316,6 +316,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [relaxed-speed-limits](bug-relaxed-speed-limits.md) | Open: speed |
 | Later | [relocated-program-not-found](bug-relocated-program-not-found.md) | Fixed |
 | Later | [corruption-and-disk-loss-in-one-scenario](bug-corruption-and-disk-loss-in-one-scenario.md) | Fixed, in the scenario |
+| Later | [first-burst-refuses-idle-thieves](bug-first-burst-refuses-idle-thieves.md) | Fixed |
 | Later | [slow-third-site-leaves-dispute-undecided](bug-slow-third-site-leaves-dispute-undecided.md) | Fixed |
 | Later | [repeated-collect-json-omits-forecasts](bug-repeated-collect-json-omits-forecasts.md) | Fixed |
 | Later | [repeated-collect-records-failure](bug-repeated-collect-records-failure.md) | Fixed |

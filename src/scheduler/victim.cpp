@@ -96,8 +96,10 @@ bool Victim::serve_request(SiteId thief, StealRequest request) {
       (dispatcher_.get_executor().has_capacity() || estimate_run_time(*runners[0], 1) < kLongAuditTime);
   request.follows_burst = creation_timer_.is_pending();
   // The thief is about to get its own share of the burst, and steals would scatter the elements that these create.
+  // One that has finished a leaf has had its share, so only frames that may create elements are kept from it.
   const bool is_unfolding =
-      runners.size() == 1 && is_first_burst(kArrivalLatencyCount * start_latency_.value_or(kMaxStartLatency)) &&
+      runners.size() == 1 && (request.leaf_ns == 0 || is_oldest_frame_a_writer(*runners[0])) &&
+      is_first_burst(kArrivalLatencyCount * start_latency_.value_or(kMaxStartLatency)) &&
       runners[0]->get_backlog_count() <= parameters::max_burst_share_count * dispatcher_.get_worker_count() &&
       estimate_run_time(*runners[0], 1) <= start_latency_.value_or(kMaxStartLatency) / kArrivalLatencyCount;
   if (is_needed_here || is_unfolding || !share_frames(dispatcher_, thief, request, platform_.loop.get_time())) {
