@@ -1,4 +1,4 @@
-"""Expected failures for the open bugs in the README's known issues."""
+"""Expected failures for the open bugs of docs/known-issues.md."""
 
 import time
 
