@@ -32,15 +32,25 @@ add_test(NAME FaultSimulation.SeedsThatOnceFailed COMMAND simulate_faults --seed
 
 # The linker prefers these objects to the layers' archive members of the same sources.
 file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
-add_executable(simulate_defects)
+add_library(defective_objects OBJECT)
 foreach(source IN LISTS product_sources)
   file(STRINGS ${source} switches REGEX "NEAP_HAS_DEFECT")
   if(switches)
-    target_sources(simulate_defects PRIVATE ${source})
+    target_sources(defective_objects PRIVATE ${source})
   endif()
 endforeach()
-target_compile_definitions(simulate_defects PRIVATE NEAP_WITH_DEFECTS)
-target_link_libraries(simulate_defects PRIVATE fault_runner)
+target_compile_definitions(defective_objects PRIVATE NEAP_WITH_DEFECTS)
+target_link_libraries(defective_objects PUBLIC neap_faults neap_warnings)
+add_executable(simulate_defects)
+target_link_libraries(simulate_defects PRIVATE defective_objects fault_runner)
+
+# Under one seed in 1,000 shows this defect, so a directed scenario catches it.
+add_executable(directed_defects ../directed/pending_outcome_test.cpp ../directed/monitored_cluster.cpp)
+target_compile_definitions(directed_defects PRIVATE NEAP_MODULE_DIRECTORY="${NEAP_MODULE_OUTPUT_DIRECTORY}")
+target_link_libraries(directed_defects PRIVATE defective_objects GTest::gmock GTest::gtest_main)
+add_test(NAME InjectedDefect.forgotten_outcome COMMAND directed_defects)
+set_tests_properties(InjectedDefect.forgotten_outcome PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=forgotten_outcome
+                     PASS_REGULAR_EXPRESSION "the outcome is never published")
 
 # Adds a test that passes if `check` (a name, or the start of an assertion) fails in some seed while `defect` is injected.
 # Further arguments are passed to simulate_defects.
@@ -70,7 +80,6 @@ add_defect_test(repeated_write linearizability)
 add_defect_test(repeated_frame program_result)
 add_defect_test(truncated_lineage is_body_derivable)
 add_defect_test(mixed_attempts program_result)
-add_defect_test(forgotten_outcome progress --first-seed 1600)
 add_defect_test(unaudited_failure program_result --first-seed ${first_falsification_seed})
 add_defect_test(uncompared_digest program_result --first-seed 7000000000)
 add_defect_test(leaked_attempt no_leak)
