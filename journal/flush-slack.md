@@ -35,19 +35,28 @@ checkpoint. Each cell is one run. The rule was tuned on seeds 5 and 6.
 |---|---|---|---|---|---|---|
 | 5 | Before | 53.9 GB | 135 GB | 1,853; 2,561 s | 3.5 s | 174.0 s |
 | | First version | 29.7 | 111 | 1,726; 2,269 | 17.4 | 175.8 |
-| | **Built** | 33.7 | 120 | 1,788; 2,399 | 6.4 | 174.9 |
+| | Second version | 33.7 | 120 | 1,788; 2,399 | 6.4 | 174.9 |
 | 6 | Before | 69.5 | 164 | 2,100; 2,998 | 10.2 | 198.2 |
 | | First version | 38.1 | 131 | 1,927; 2,601 | 20.0 | 203.0 |
-| | **Built** | 40.1 | 133 | 1,933; 2,620 | 9.1 | 195.0 |
+| | Second version | 40.1 | 133 | 1,933; 2,620 | 9.1 | 195.0 |
 | 22 | Before | 52.8 | 143 | 1,911; 2,824 | 5.9 | 177.5 |
-| | **Built** | 30.6 | 121 | 1,779; 2,509 | 10.2 | 179.6 |
+| | Second version | 30.6 | 121 | 1,779; 2,509 | 10.2 | 179.6 |
 | 8, no crash | Before | 50.7 | 142 | 1,980; 2,738 | | 192.2 |
-| | **Built** | 29.4 | 119 | 1,859; 2,458 | | 188.9 |
+| | Second version | 29.4 | 119 | 1,859; 2,458 | | 188.9 |
 
-So flushes fall by 37 to 42%, all bytes by 12 to 19% and the daemons' time by 4 to 8%. **With crashes at this rate, the makespan
-does not change**: longer stalls take what the bytes give. Without crashes it fell by 1.7%. The full night should lie between
-these, and has not been run. The peak of held bytes rose by 3 to 21%, since loans live longer. A program that fills its pool has
-no slack, and gains nothing.
+The second version flushed 37 to 42% less, but failed `ForecastCrash.DefaultFlushes`: see below. The **built** rule also bounds the slack
+by the crash rate. On a later build, whose checkpoints have their real sizes:
+
+| Seed | Rule | Flushed | Sent | Daemons; kernel | Longest stall | Makespan |
+|---|---|---|---|---|---|---|
+| 22 | Before | 51.5 GB | 142 GB | 1,898; 2,795 s | 6.3 s | 181.1 s |
+| | **Built** | 38.2 | 128 | 1,827; 2,622 | 8.8 | 183.0 |
+| 8, no crash | Before | 50.9 | 156 | 2,064; 3,072 | | 197.3 |
+| | **Built** | 38.6 | 145 | 2,007; 2,934 | | 198.5 |
+
+So flushes fall by a quarter, all bytes by 7 to 9% and the daemons' time by 3 to 4%. **No gain in makespan shows**: it is 0.6 and 1.1%
+longer, and runs of one rule differ by more. The full night has an eighth of this crash rate, so its flushes should be nearer to the second
+version's. It has not been run. The peak of held bytes rises by 4 to 6%, since loans live longer. A program that fills its pool has no slack.
 
 ## Wrong guesses
 
@@ -58,3 +67,7 @@ no slack, and gains nothing.
   night, so the slack also has the remaining fraction as a factor.
 - **That flushes serve only failovers.** The samples of logged tasks wait for a flush, and their debt is bounded, so a site of 32
   workers would have had a sixth of its audits. Slack now ends where that debt is full, and a site with a wrong result has none.
+- **That the estimated crash rate can be trusted for long replays.** It follows a burst late. With a crash every 10 s among 20 sites, a
+  forecast stalled for up to 27 s and for 5.5 to 6.7 s on average, against 9.0 and 4.6 s at 0.7.0. Bounding the slack by what the program
+  catches up between two crashes gave 7.5 s. Bounding a replay by 2% of the time between crashes gives 4.2 s, and at most 9.8. With no
+  slack at all, the mean is 4.3 s.

@@ -5,13 +5,13 @@ second. The budget is 2.5 MB, which is 288 GB. **It is not met,** and no change 
 
 | GB before packing | Measured | Expected now | What bounds it |
 |---|---|---|---|
-| Flushes | 460 | 200 to 270 | 164, for the checkpoints. See [flush-slack.md](flush-slack.md) |
+| Flushes | 460 | 250 to 350 | 164, for the checkpoints. See [flush-slack.md](flush-slack.md) |
 | Third copies of checkpoints | 164 | 164 | About six checkpoints of the state. P8 allows 20 s for storing, so the interval cannot exceed 40 s |
 | Channels | 342 | 342 | The cuts between sites. Halos are already packed to 2.1 bytes a cell |
 | Log | 136 | 136 | See below |
 | Audits | 62 | 40 to 50 | See [required-audit-cost.md](required-audit-cost.md) |
 
-The expected figures are estimates from the simulated eighth. They add up to about 5.8 MB after packing.
+The expected figures are estimates from the simulated eighth. They add up to about 6 MB after packing.
 
 **Checkpoints.** Three disks need two copies on the network, and the first is the flush. Parity would not help: after the loss of the
 primary and the backup, other sites must have a whole copy.
