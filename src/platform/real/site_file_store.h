@@ -18,6 +18,6 @@ void release_cache_space(const std::filesystem::path& data_directory,
 /// rest. A thread calls release_cache_space() every `check_interval`.
 std::unique_ptr<FileStore> open_site_file_store(RealEventLoop& loop, const std::filesystem::path& data_directory,
                                                 DiskPredicate is_space_needed = is_cache_space_needed,
-                                                Duration check_interval = std::chrono::seconds(5));
+                                                Duration check_interval = std::chrono::seconds(1));
 
 }  // namespace neap

@@ -43,10 +43,12 @@ bool wait_for_disk_space(RealEventLoop& loop, spdlog::logger& logger, const std:
                          const std::function<bool()>& is_stopping) {
   const std::filesystem::path marker = data_directory / kMarkerFileName;
   std::error_code ignored;  // Opening the store reports an inaccessible directory.
-  release_cache_space(data_directory);
   for (uint64_t check_count = 0;; ++check_count) {
     const bool has_failed = std::filesystem::exists(marker, ignored);
     const uint64_t required_bytes = has_failed ? kMinFreeBytesAfterFailure : kMinFreeBytes;
+    release_cache_space(data_directory, [required_bytes](const std::filesystem::path& path) {
+      return is_cache_space_needed(path) || is_disk_full(path, required_bytes);
+    });
     if (!is_disk_full(find_existing_ancestor(data_directory), required_bytes)) {
       std::filesystem::remove(marker, ignored);
       return true;
