@@ -1,12 +1,19 @@
 """Fixtures for tests on real site processes. NEAP_BUILD_DIR selects the build directory (default: build)."""
 
 import itertools
+import signal
 
 import pytest
 
 from browser import start_browser
 from commands import NEAP
 from local_cluster import LocalCluster, become_child_subreaper
+
+
+@pytest.fixture(scope="session", autouse=True)
+def enable_interrupts():
+    """A shell starts a background job with SIGINT ignored. Child interpreters would inherit that, and miss Ctrl-C."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session", autouse=True)
