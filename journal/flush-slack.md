@@ -58,6 +58,10 @@ So flushes fall by a quarter, all bytes by 7 to 9% and the daemons' time by 3 to
 longer, and runs of one rule differ by more. The full night has an eighth of this crash rate, so its flushes should be nearer to the second
 version's. It has not been run. The peak of held bytes rises by 4 to 6%, since loans live longer. A program that fills its pool has no slack.
 
+On **separate machines**, one verified eighth each, 0.7.0 flushed 152 GB and the second version 138 GB. The third copies of checkpoints rose
+from 51 to 114 GB meanwhile, since both runs of every forecast now hold state for the whole night. A checkpoint forces a flush of about the same
+size, so by subtraction the flushes that this rule decides fell from about 101 to 24 GB. No counter separates the two.
+
 ## Wrong guesses
 
 - **That a stall within the slack is nearly free.** The first version counted a tenth of the attempt's cores for it, and was
