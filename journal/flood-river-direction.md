@@ -35,7 +35,8 @@ a small catchment, SRTM mountains and a tidal marsh), and are compared with the 
 | 120 winding, seeds from 3000 | 95, 19, 6 | 60, 59, 1 | 58 |
 | 74 crops | 60, 7, 7 | 52, 22, 0 | 21 |
 
-The generators favour nearly level rivers, and 16 of the crops' refusals are in the marsh. The wrong and the unresolved cases of this batch were not traced. The crops' zero is partly luck: the two earlier
+The generators favour nearly level rivers, and 16 of the crops' refusals are in the marsh. The wrong and the unresolved cases of this batch were not traced; in one, 97% of the
+water left through an upstream end that the error had not listed. The crops' zero is partly luck: the two earlier
 batches had 5 and 4 wrong of about 80, and 0.7.0 was wrong on all but one of those too. In the one that was traced, the crop's edge cuts along the channel and the terrain falls across it, so the crop itself does not show that the water stays.
 
 **Cost.** Over half of the generated rivers and 30% of the crops need one more line, and so does `examples/flood/river.toml`. That example's largest depth changes by over 1 cm in 78 of 30,000 cells, by up to 0.31 m, in its north-east

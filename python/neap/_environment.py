@@ -4,6 +4,7 @@ import os
 import sys
 import sysconfig
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
 
@@ -28,6 +29,21 @@ def find_imported_packages() -> dict[Path, str]:
                 if path.name.split(".")[0] == name != "__main__" and path.exists():
                     sources[path.absolute()] = path.name
     return sources
+
+
+def list_file_versions(packages: dict[Path, str]) -> list[tuple[str, int, int]]:
+    """Returns the path, the size and the modification time of each file of the packages, outside __pycache__."""
+    paths = [str(source) for source in packages if not source.is_dir()]
+    for source in packages:
+        for directory, directory_names, file_names in os.walk(source):
+            directory_names[:] = [name for name in directory_names if name != "__pycache__"]
+            paths += [os.path.join(directory, name) for name in file_names]
+    versions = []
+    for path in sorted(paths):
+        with suppress(FileNotFoundError):  # It is a dangling link.
+            status = os.stat(path)
+            versions.append((path, status.st_size, status.st_mtime_ns))
+    return versions
 
 
 def _find_companions(packages: dict[Path, str]) -> Iterator[tuple[Path, str]]:

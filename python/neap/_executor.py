@@ -10,17 +10,17 @@ import itertools
 import pickle
 import threading
 import time
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 import cloudpickle
 
-from ._environment import TASK_ARGUMENTS, describe_image, find_imported_packages
+from ._environment import TASK_ARGUMENTS, describe_image, find_imported_packages, list_file_versions
 from ._errors import CallAbortedError, NeapError, RemoteTraceback
 from ._native import Argument, Bytes, Connection, decode_text
 from ._program import Program, wait_for_success
@@ -100,7 +100,7 @@ class Executor(concurrent.futures.Executor):
         self._is_shut_down = False
         self._is_interrupted = False
         self._image_lock = threading.Lock()
-        self._image_packages: dict[Path, str] | None = None
+        self._image_versions: list[tuple[str, int, int]] | None = None
         self._packed_command: list[Bytes] = []
 
     def submit(
@@ -174,9 +174,11 @@ class Executor(concurrent.futures.Executor):
 
     def _pack_command(self) -> list[Bytes]:
         with self._image_lock:
-            if (packages := find_imported_packages()) != self._image_packages:
+            packages = find_imported_packages()
+            # A module may have been edited and reloaded.
+            if (versions := list_file_versions(packages)) != self._image_versions:
                 self._packed_command = self._connection.call_method("pack_command", *describe_image(packages))
-                self._image_packages = packages
+                self._image_versions = versions
             return self._packed_command
 
     def _run_program(self, batches: list[list[_Call]]) -> dict[tuple[int, str], bytearray]:
@@ -190,7 +192,8 @@ class Executor(concurrent.futures.Executor):
         try:
             if self._is_interrupted:
                 program.cancel()
-            wait_for_success(program)
+            if not wait_for_success(program).is_verified and self._is_verified:
+                warnings.warn("the results are not verified: no second site could compute them", RuntimeWarning)
             results = self._connection.call_method("get_job_output", program.id)
         finally:
             with self._lock:

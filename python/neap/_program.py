@@ -68,7 +68,8 @@ class Program:
         return parse_program_info(bytes(self._connection.call_method(method, self.id, *arguments)[0]))
 
 
-def wait_for_success(program: Program, timeout: float | None = None) -> None:
+def wait_for_success(program: Program, timeout: float | None = None) -> ProgramInfo:
     info = program.wait(timeout)
     if info.state != "succeeded":
         raise ProgramCancelledError(info) if info.state == "cancelled" else ProgramFailedError(info)
+    return info

@@ -6,11 +6,13 @@
 
 #include <csignal>
 #include <iostream>
+#include <span>
 
 #include "cli/files.h"
 #include "cli/interrupt.h"
 #include "cli/json_output.h"
 #include "cli/program_commands.h"
+#include "cli/run_directories.h"
 #include "cli/run_table.h"
 #include "cli/text_output.h"
 #include "command/client/job_builder.h"
@@ -19,54 +21,9 @@
 namespace neap::cli {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr size_t kMaxReportedRunCount = 10;
-
-/// DIRECTORY/N appears complete or not at all. The file .job has the job's fingerprint, so that jobs are never mixed.
-class RunDirectories final : public command::JobOutputHandler {
- public:
-  explicit RunDirectories(fs::path directory) : directory_(std::move(directory)) {}
-
-  void handle_fingerprint(std::string_view fingerprint) override {
-    if (!fs::exists(directory_) || fs::is_empty(directory_)) {
-      fs::create_directories(directory_);
-      replace_file(directory_ / ".job", fingerprint);
-    } else if (!fs::exists(directory_ / ".job") || read_file(directory_ / ".job") != fingerprint) {
-      throw CommandError(ExitCode::kUsage, fmt::format("--output-dir {} is not empty, and its files are not from this "
-                                                       "command with these inputs",
-                                                       directory_.string()));
-    }
-  }
-
-  void handle_part(uint64_t /*index*/, std::string_view part) override {
-    if (!writer_) {
-      writer_.emplace(directory_ / ".partial");
-    }
-    writer_->write_part(part);
-  }
-
-  void handle_end(uint64_t index, const command::RunEnd& end) override {
-    missing_reasons_[index] = end.missing_reason;
-    if (end.missing_reason.empty()) {
-      handle_part(index, encode_value(std::vector<command::FilePart>{
-                             {.path = "exit_code", .data = fmt::format("{}\n", end.exit_code)}}));
-      std::exchange(writer_, std::nullopt)->finish_tree();
-      command::remove_tree(get_path(index));
-      fs::rename(directory_ / ".partial", get_path(index));
-    }
-  }
-
-  fs::path get_path(uint64_t index) const { return directory_ / std::to_string(index); }
-  bool has_run(uint64_t index) const { return fs::exists(get_path(index) / "exit_code"); }
-  /// Has an entry for each run that was read, which is empty if the run is not missing.
-  const std::map<uint64_t, std::string>& get_missing_reasons() const { return missing_reasons_; }
-
- private:
-  fs::path directory_;
-  std::optional<command::TreeWriter> writer_;
-  std::map<uint64_t, std::string> missing_reasons_;
-};
+/// The runs of a job that fails its verification are submitted again in this many programs.
+constexpr size_t kGroupCount = 16;
 
 uint64_t parse_task_timeout(const std::string& text) {
   absl::Duration timeout;
@@ -78,7 +35,7 @@ uint64_t parse_task_timeout(const std::string& text) {
   return absl::ToInt64Milliseconds(timeout);
 }
 
-std::pair<command::JobBuilder, size_t> build_job(const ExecOptions& options) {
+command::JobBuilder build_job(const ExecOptions& options) {
   const std::vector<std::string> arguments(options.command.begin() + 1, options.command.end());
   const auto rows = options.table_file.empty() ? std::vector<std::vector<std::string>>{arguments}
                                                : expand_arguments(options.table_file, arguments);
@@ -96,7 +53,7 @@ std::pair<command::JobBuilder, size_t> build_job(const ExecOptions& options) {
   for (size_t index = 0; index < rows.size(); ++index) {
     job.add_run(index, rows[index]);
   }
-  return {std::move(job), rows.size()};
+  return job;
 }
 
 /// Returns whether every run has exit code 0.
@@ -127,15 +84,116 @@ bool report_runs(const RunDirectories& directories, size_t run_count, Json& resu
   return failed_count == 0 && missing_runs.empty();
 }
 
+/// Returns whether each pattern matches a file of some run that has succeeded, if there is one.
+bool report_unmatched_outputs(const RunDirectories& directories, const command::Job& job, Json& result) {
+  const auto has_succeeded = [&](const command::Run& run) {
+    return directories.has_run(run.index) && read_file(directories.get_path(run.index) / "exit_code") == "0\n";
+  };
+  Json& patterns = result["unmatched_outputs"] = Json::array();
+  for (const std::string& pattern : job.command.output_patterns) {
+    const auto has_match = [&](const command::Run& run) {
+      return directories.has_run(run.index) && directories.has_matching_file(run.index, pattern);
+    };
+    if (std::ranges::none_of(job.runs, has_match) && std::ranges::any_of(job.runs, has_succeeded)) {
+      print_message(fmt::format("--output '{}' matches no regular file of any run", pattern));
+      patterns.push_back(pattern);
+    }
+  }
+  return patterns.empty();
+}
+
 /// Waits for the program, and writes its runs if it has succeeded.
 ProgramInfo collect_runs(Client& client, const ClientOptions& options, const std::string& program_id,
                          RunDirectories& directories) {
   ProgramInfo program = watch_program(client, options, program_id);
   if (program.state == ProgramInfo::State::kSucceeded) {
     command::read_job_output(client, program_id, directories);
+    directories.publish_runs(program.is_verified);
   }
   return program;
 }
+
+/// A third run follows only if the first two disagree.
+bool has_failed_verification(const ProgramInfo& program) {
+  return program.state == ProgramInfo::State::kFailed && program.verification_run_count > 2;
+}
+
+[[noreturn]] void reject_program(const ProgramInfo& program) {
+  throw CommandError(
+      is_interrupted() ? ExitCode::kInterrupted : ExitCode::kFailure,
+      fmt::format(
+          "program {} {}{}", program.id, program.error.empty() ? "was cancelled" : "failed: " + program.error,
+          has_failed_verification(program) ? "; --local --check names a file that differs between executions" : ""));
+}
+
+/// Submits runs of a job, and writes their directories.
+struct JobSubmitter {
+  Client& client;
+  const ClientOptions& client_options;
+  const command::JobBuilder& job;
+  RunDirectories& directories;
+  bool is_verified = false;
+
+  /// `indexes` is sorted, and not empty. Returns the program's id.
+  std::string submit_runs(std::span<const uint64_t> indexes) const {
+    Submission submission =
+        job.make_submission([&](uint64_t index) { return !std::ranges::binary_search(indexes, index); })
+            .value_or(Submission{});
+    submission.is_verified = submission.is_verification_optional = is_verified;
+    return submit_interruptibly(client, submission);
+  }
+
+  /// A program is verified as a whole, so one run that is irreproducible, or that only some sites finish within its
+  /// limits, fails it. This repeats `indexes` in ever smaller groups, and leaves those of a group missing once none of
+  /// its parts succeeds. Returns whether any run has succeeded.
+  bool isolate_disagreement(std::span<const uint64_t> indexes) const {
+    const size_t group_size = (indexes.size() + kGroupCount - 1) / kGroupCount;
+    std::vector<std::pair<std::span<const uint64_t>, std::string>> groups;
+    for (size_t offset = 0; indexes.size() > 1 && offset < indexes.size(); offset += group_size) {
+      const std::span group = indexes.subspan(offset, std::min(group_size, indexes.size() - offset));
+      groups.emplace_back(group, submit_runs(group));
+    }
+    std::vector<std::span<const uint64_t>> failed_groups;
+    std::optional<ProgramInfo> other_failure;
+    // After an interrupt, each wait cancels its program.
+    for (const auto& [group, program_id] : groups) {
+      if (const ProgramInfo program = collect_runs(client, client_options, program_id, directories);
+          has_failed_verification(program)) {
+        failed_groups.push_back(group);
+      } else if (program.state != ProgramInfo::State::kSucceeded) {
+        other_failure = program;
+      }
+    }
+    if (other_failure) {
+      reject_program(*other_failure);
+    }
+    if (failed_groups.size() == groups.size()) {
+      for (const uint64_t index : indexes) {
+        directories.handle_end(
+            index,
+            {.missing_reason = "gave different results on different sites, or shared a program with a run that did"});
+      }
+      return false;
+    }
+    std::ranges::for_each(failed_groups, std::bind_front(&JobSubmitter::isolate_disagreement, this));
+    return true;
+  }
+
+  /// Throws unless some of the runs of the program, which are `indexes`, have ended or are missing.
+  void collect_program(const std::string& program_id, std::span<const uint64_t> indexes) const {
+    const ProgramInfo program = collect_runs(client, client_options, program_id, directories);
+    if (program.state == ProgramInfo::State::kSucceeded) {
+      return;
+    }
+    if (!has_failed_verification(program) || indexes.size() == 1) {
+      reject_program(program);
+    }
+    print_message(fmt::format("the sites disagree on program {}; its runs are repeated in groups", program_id));
+    if (!isolate_disagreement(indexes)) {
+      reject_program(program);
+    }
+  }
+};
 
 }  // namespace
 
@@ -188,46 +246,58 @@ ExitCode execute_commands(const ClientOptions& client_options, const ExecOptions
   const auto job = options.command.empty() ? std::nullopt : std::optional(build_job(options));
   Client client = options.is_local ? Client::start_local({.worker_count = options.worker_count})
                                    : Client::connect(client_options.connection);
-  ProgramInfo program;
-  bool is_verified = true;
-  if (!options.resumed_program_id.empty()) {
-    program = collect_runs(client, client_options, options.resumed_program_id, directories);
-    is_verified = program.is_verified || program.state != ProgramInfo::State::kSucceeded;
-  }
-  if (job) {
-    directories.handle_fingerprint(job->first.compute_fingerprint());
-    const auto is_complete = [&](uint64_t index) {
-      return !options.resumed_program_id.empty() && directories.has_run(index);
-    };
-    if (std::optional<Submission> submission = job->first.make_submission(is_complete)) {
-      submission->is_verified = submission->is_verification_optional = !options.is_local && !options.skips_verification;
-      catch_interrupt(SIGINT);
-      const std::string program_id = submit_interruptibly(client, *submission);
-      if (options.is_detached) {
-        client_options.is_json ? print_json({{"id", program_id}}) : void(std::cout << program_id << '\n');
-        flush_confirmation(fmt::format("program {} was started", program_id));
-        return ExitCode::kSuccess;
-      }
-      if (!options.is_local) {
-        print_message(fmt::format("started program {}", program_id));
-      }
-      program = collect_runs(client, client_options, program_id, directories);
-      is_verified = is_verified && program.is_verified;
+  std::string program_id = options.resumed_program_id;
+  if (!program_id.empty()) {
+    if (const ProgramInfo program = collect_runs(client, client_options, program_id, directories);
+        !job && program.state != ProgramInfo::State::kSucceeded) {
+      reject_program(program);
     }
   }
-  if (program.state != ProgramInfo::State::kSucceeded) {
-    const bool was_verifying = program.state == ProgramInfo::State::kFailed && program.verification_run_count > 2;
-    throw CommandError(
-        is_interrupted() ? ExitCode::kInterrupted : ExitCode::kFailure,
-        fmt::format("program {} {}{}", program.id, program.error.empty() ? "was cancelled" : "failed: " + program.error,
-                    was_verifying ? "; --local --check names a file that differs between executions" : ""));
+  std::vector<uint64_t> indexes;
+  if (job) {
+    directories.handle_fingerprint(job->compute_fingerprint());
+    for (const command::Run& run : job->get_job().runs) {
+      if (options.resumed_program_id.empty() || !directories.has_run(run.index)) {
+        indexes.push_back(run.index);
+      }
+    }
   }
+  if (job && !indexes.empty()) {
+    const JobSubmitter submitter{client, client_options, *job, directories,
+                                 !options.is_local && !options.skips_verification};
+    catch_interrupt(SIGINT);
+    program_id = submitter.submit_runs(indexes);
+    if (options.is_detached) {
+      client_options.is_json ? print_json({{"id", program_id}}) : void(std::cout << program_id << '\n');
+      flush_confirmation(fmt::format("program {} was started", program_id));
+      return ExitCode::kSuccess;
+    }
+    if (!options.is_local) {
+      print_message(fmt::format("started program {}", program_id));
+    }
+    try {
+      submitter.collect_program(program_id, indexes);
+    } catch (const std::runtime_error& error) {
+      const auto* command_error = dynamic_cast<const CommandError*>(&error);
+      if (options.is_local ||
+          (command_error != nullptr && command_error->get_exit_code() != ExitCode::kOutcomeUnknown)) {
+        throw;
+      }
+      throw CommandError(ExitCode::kOutcomeUnknown,
+                         fmt::format("program {0} was started, but {1}; `neap exec --resume {0}` writes its runs",
+                                     program_id, error.what()));
+    }
+  }
+  const bool is_verified = directories.are_all_verified();
   if (!is_verified && !options.is_local) {
     print_message("the results are not verified: they may depend on the machine, and a faulty one would go unnoticed");
   }
-  Json result{{"id", program.id}, {"is_verified", is_verified}};
-  const size_t run_count = job ? job->second : directories.get_missing_reasons().rbegin()->first + 1;
-  const bool has_succeeded = report_runs(directories, run_count, result);
+  Json result{{"id", program_id}, {"is_verified", is_verified}};
+  const size_t run_count = job ? job->get_job().runs.size() : directories.get_missing_reasons().rbegin()->first + 1;
+  bool has_succeeded = report_runs(directories, run_count, result);
+  if (job && !report_unmatched_outputs(directories, job->get_job(), result)) {
+    has_succeeded = false;
+  }
   if (client_options.is_json) {
     print_json(result);
   }

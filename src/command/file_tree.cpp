@@ -1,6 +1,7 @@
 #include "command/file_tree.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include "base/hash.h"
@@ -32,6 +33,24 @@ void check_relative_path(const fs::path& path) {
 
 bool is_inside(const fs::path& path, const fs::path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+bool matches_pattern(const std::string& pattern, const std::string& path) {
+  const fs::path components(path);
+  const std::vector<fs::path> names(components.begin(), components.end());
+  // Element N tells whether the pattern so far matches the first N names.
+  std::vector<bool> is_matched(names.size() + 1);
+  is_matched[0] = true;
+  for (const fs::path& glob : fs::path(pattern)) {
+    std::vector<bool> next(names.size() + 1);
+    next[0] = glob == "**" && is_matched[0];
+    for (size_t index = 0; index < names.size(); ++index) {
+      next[index + 1] = glob == "**" ? next[index] || is_matched[index + 1]
+                                     : is_matched[index] && ::fnmatch(glob.c_str(), names[index].c_str(), 0) == 0;
+    }
+    is_matched = std::move(next);
+  }
+  return std::ranges::count(is_matched, true) > 0;
 }
 
 std::string compute_digest(std::string_view bytes) {

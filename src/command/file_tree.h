@@ -13,6 +13,9 @@ namespace neap::command {
 /// Compares the paths lexically. A directory is inside itself.
 bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory);
 
+/// Returns whether the glob `pattern` matches `path` or one of its directories. "**/" stands for any directories.
+bool matches_pattern(const std::string& pattern, const std::string& path);
+
 /// Returns the SHA-256 digest of `bytes` in hexadecimal.
 std::string compute_digest(std::string_view bytes);
 

@@ -4,8 +4,7 @@
 //   module/    is an ordinary program, which spawns one frame for each run. So stealing, retries, verification and
 //              exactly-once commits apply unchanged.
 //   runner/    is neap-runner. A worker that loads such a module starts one before it enters its own sandbox. It
-//   unpacks
-//              the files, runs the command in a sandbox, and packs its outputs. It exits when its worker does.
+//              unpacks the files, runs the command in a sandbox, and packs its outputs. It exits when its worker does.
 //   pinning/   is preloaded into the command, and replaces its clock and its random source.
 //
 // A task sends one RunRequest on kRunnerDescriptor. The runner then sends Replies until a kEnd or a kSiteError, and the
@@ -30,6 +29,8 @@ inline constexpr std::string_view kImagePlaceholder = "{image}";
 /// Directories of an image for the executables and libraries that the client adds to it.
 inline constexpr std::string_view kAddedProgramDirectory = ".neap/bin";
 inline constexpr std::string_view kAddedLibraryDirectory = ".neap/lib";
+/// Precedes the path of an output file that has the name of a stream or of the exit code.
+inline constexpr std::string_view kRenamedOutputPrefix = ".renamed/";
 /// These come from the site, since they must match its dynamic loader.
 inline constexpr std::array<std::string_view, 9> kSiteLibraries{
     "ld-linux-x86-64.so.2", "libc.so.6",      "libdl.so.2", "libm.so.6",   "libmvec.so.1",

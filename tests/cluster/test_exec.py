@@ -1,7 +1,11 @@
 """`neap exec`: its files and tables, its sandbox, and its results while sites fail."""
 
+import fcntl
+import functools
 import json
 import os
+import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -171,6 +175,54 @@ def test_output_directory_never_mixes_jobs():
     assert Path("out/0/stdout").read_text() == "first\n"
 
 
+def test_output_directory_has_one_writer():
+    Path("out").mkdir()
+    descriptor = os.open("out", os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    assert "another command is writing" in run_locally("--", "true", expected_exit_code=2).stderr
+    os.close(descriptor)
+    run_locally("--", "true")
+
+
+def test_runs_are_on_disk_before_they_appear():
+    strace = ("strace", "-o", "trace", "-e", "trace=syncfs,/rename")
+    run_command(*strace, NEAP, "exec", "--local", "--workers", 1, "--output-dir", "out", "--", "true")
+    trace = Path("trace").read_text()
+    assert trace.index("syncfs(") < trace.index('"out/0"')
+
+
+def test_output_patterns_match_at_any_depth_and_must_match_something():
+    write_files("case", dict.fromkeys(["a.out", "b/c.out", "b/d/e.out", "b/d/f.txt"], ""))
+    run_locally("--input", "case", "--output", "**/*.out", "--", "true")
+    assert sorted(read_files("out/0")) == ["a.out", "b/c.out", "b/d/e.out", "exit_code", "stderr", "stdout"]
+    options = ["--input", "case", "--output", "*.out", "--output", "*.txt", "--json"]
+    result = run_locally(*options, "--", "true", output_directory="typo", expected_exit_code=1)
+    assert json.loads(result.stdout)["unmatched_outputs"] == ["*.txt"] and "'*.txt' matches no" in result.stderr
+    assert sorted(read_files("typo/0")) == ["a.out", "exit_code", "stderr", "stdout"]
+
+
+@pytest.mark.parametrize(
+    "create_file, message",
+    [(os.mkfifo, "neither a regular"), (functools.partial(os.symlink, "absent"), "does not exist")],
+)
+def test_input_that_cannot_be_copied_is_refused(create_file, message):
+    Path("case").mkdir()
+    create_file("case/rain.csv")
+    error = run_locally("--input", "case", "--", "true", expected_exit_code=1).stderr
+    assert "case/rain.csv" in error and message in error
+
+
+def test_noexec_directory_is_no_result_of_a_run(tmp_path):
+    Path("cache").mkdir()
+    mount = ("unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o noexec,size=1G none cache && exec "$@"', "sh")
+    if run_command(*mount, "true", expected_exit_code=None).returncode != 0:
+        pytest.skip("this user cannot mount a file system")
+    environment = {"HOME": str(tmp_path / "cache"), "XDG_CACHE_HOME": str(tmp_path / "cache")}
+    arguments = (NEAP, "exec", "--local", "--workers", 1, "--output-dir", "out", "--", "true")
+    assert "mounted noexec" in run_command(*mount, *arguments, environment=environment, expected_exit_code=1).stderr
+    assert not Path("out/0").exists()
+
+
 def test_outputs_replace_no_stream_and_follow_no_link():
     Path("secret").write_text("secret")
     write_files("image", {"bin/.keep": ""})
@@ -233,6 +285,37 @@ def test_irreproducible_command_is_not_published_and_blames_no_site(cluster, pro
     result = cluster.run_neap("exec", "--no-verify", "--output-dir", "out", *arguments)
     assert "not verified" in result.stderr and len(read_files("out")) == 8 * 4
     assert [site["wrong_result_count"] for site in cluster.get_status()["sites"]] == [0] * 4
+
+
+def test_irreproducible_run_spares_the_others(cluster, probe):
+    write_files("case", {"run.sh": "#!/bin/sh\n[ $1 != 7 ] || ./probe irreproducible\necho $1\n"})
+    options = ["--json", "--output-dir", "out", "--input", "case", "--input", probe, "--output", "*.bin"]
+    arguments = [*options, "--output", "stdout", *write_table(range(20)), "--", "./run.sh", "{value}"]
+    result = cluster.run_neap("exec", *arguments, expected_exit_code=1)
+    assert json.loads(result.stdout).items() >= {"missing_runs": [7], "failed_runs": [], "is_verified": True}.items()
+    assert "run 7 is missing: it gave different results" in result.stderr
+    assert all(Path(f"out/{index}/stdout").read_text() == f"{index}\n" for index in range(20) if index != 7)
+
+
+def test_directory_is_verified_only_if_all_its_runs_are(cluster):
+    arguments = ["--json", "--output-dir", "out", *write_table(range(3)), "--", "echo", "{value}"]
+    cluster.run_neap("exec", "--no-verify", *arguments)
+    cancelled_id = json.loads(
+        cluster.run_neap("exec", "--detach", "--output-dir", "other", "--json", "--", "sleep", 99).stdout
+    )["id"]
+    cluster.run_neap("cancel", cancelled_id)
+    shutil.rmtree("out/1")
+    assert not json.loads(cluster.run_neap("exec", "--resume", cancelled_id, *arguments).stdout)["is_verified"]
+    assert json.loads(cluster.run_neap("exec", *arguments).stdout)["is_verified"]
+
+
+def test_failure_after_the_submission_has_an_unknown_outcome_and_can_be_resumed(cluster):
+    """The limit of the file size lets the command write .job, but not the run's output."""
+    shell = ("sh", "-c", 'trap "" XFSZ; ulimit -f 1; exec "$@"', "sh", NEAP, "exec", "--output-dir", "out")
+    error = cluster.run_command(*shell, "--", "seq", 9999, expected_exit_code=4).stderr
+    assert not Path("out/0").exists()
+    cluster.run_neap("exec", "--output-dir", "out", "--resume", re.search("--resume (\\w+)", error)[1])
+    assert Path("out/0/stdout").read_text().endswith("9999\n") and sorted(os.listdir("out")) == [".job", "0"]
 
 
 def test_results_equal_a_local_run_while_sites_crash_and_leave(start_cluster, probe):

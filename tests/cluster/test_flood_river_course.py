@@ -41,10 +41,11 @@ def run_terrain(directory, elevations, settings):
     return json.loads(result.stdout)["forecasts"][0].get("error")
 
 
-def run_with_outlets(run, elevations, outlet_edges=("south",)):
-    """Returns `run(settings)`. After a refusal, the settings are its line with the ends on `outlet_edges`."""
+def run_with_outlets(run, elevations, is_refused, outlet_edges=("south",)):
+    """Returns `run(settings)`. If `is_refused`, the settings are the error's line with the ends on `outlet_edges`."""
     result = run("")
-    return run(select_outlets(elevations.shape, set(outlet_edges), result)) if UNDETERMINED in str(result) else result
+    assert (UNDETERMINED in str(result)) == is_refused, result
+    return run(select_outlets(elevations.shape, set(outlet_edges), result)) if is_refused else result
 
 
 def read_last_row(path):
@@ -64,14 +65,17 @@ def run_river(directory, elevations, inflow_row=None, settings=""):
     return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"])
 
 
-def run_river_with_outlets(directory, elevations, inflow_row):
-    return run_with_outlets(lambda line: run_river(directory, elevations, inflow_row, line), elevations)
+def run_river_with_outlets(directory, elevations, inflow_row, is_refused):
+    return run_with_outlets(lambda line: run_river(directory, elevations, inflow_row, line), elevations, is_refused)
 
 
 @pytest.mark.parametrize("generator", GENERATORS)
 @pytest.mark.parametrize("seed", range(16))
 def test_random_river_is_right_or_is_refused_with_the_line_that_resolves_it(tmp_path, generator, seed):
-    assert judge_river(tmp_path, GENERATORS[generator](seed)) in ("right", "refused, resolved")
+    is_refused = (
+        seed in {"straight": (1, 4, 7, 8, 9, 10, 11, 12, 15), "winding": (0, 1, 5, 7, 9, 10, 11, 14, 15)}[generator]
+    )
+    assert judge_river(tmp_path, GENERATORS[generator](seed)) == ("refused, resolved" if is_refused else "right")
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -81,14 +85,14 @@ def test_inflow_on_an_undulating_bed_arrives_downstream(tmp_path, seed):
     undulations = numpy.convolve(random.normal(size=97), numpy.ones(8), "valid")
     elevations[:, CHANNEL] += 0.2 * undulations[:, None] / undulations.std()
     elevations += random.normal(0, 0.02, elevations.shape)
-    assert run_river_with_outlets(tmp_path, elevations, random.randint(1, 70)) == DISCHARGE
+    assert run_river_with_outlets(tmp_path, elevations, random.randint(1, 70), seed != 11) == DISCHARGE
 
 
 @pytest.mark.parametrize("cell_count, rise_m", [(20, 0.02), (20, 0.003), (10, 0.02)])
 def test_side_channel_that_rises_to_a_near_edge_drains_nothing(tmp_path, cell_count, rise_m):
     elevations = make_plain(0.0005)[:, : 24 + cell_count]
     elevations[30:33, 24:] = elevations[30:33, 22:23] + rise_m * numpy.arange(1, cell_count + 1)
-    assert (run_river if rise_m * cell_count > 0.3 else run_river_with_outlets)(tmp_path, elevations, 0) == DISCHARGE
+    assert run_river_with_outlets(tmp_path, elevations, 0, rise_m * cell_count < 0.3) == DISCHARGE
 
 
 @pytest.mark.parametrize("cell_count", [3, 7])
@@ -154,14 +158,14 @@ def run_undulating_river(directory, seed, settings):
 
 @pytest.mark.parametrize("seed", [*range(8), 33])
 def test_position_of_inflows_does_not_overrule_a_weak_slope(tmp_path, seed):
-    assert run_with_outlets(lambda line: run_undulating_river(tmp_path, seed, line), make_plain()) == DISCHARGE
+    assert run_with_outlets(lambda line: run_undulating_river(tmp_path, seed, line), make_plain(), True) == DISCHARGE
 
 
 def test_inflow_in_the_middle_of_a_level_channel_needs_a_closed_edge(tmp_path):
     error = str(run_river(tmp_path, make_plain(0), 45))
     assert UNDETERMINED in error and "(row 1, column 21)" in error
     assert run_river(tmp_path, make_plain(0), 45, "closed_edges = ['north']") == DISCHARGE
-    assert run_river_with_outlets(tmp_path, make_plain(0), 45) == DISCHARGE
+    assert run_river_with_outlets(tmp_path, make_plain(0), 45, True) == DISCHARGE
 
 
 @pytest.mark.parametrize("wedge_slope", [0.02, 0.05, 0.15])
@@ -231,7 +235,10 @@ def test_lateral_inflow_leaves_a_distributary_open(tmp_path, fall_per_cell_m):
     elevations = make_plain()
     elevations[25:29, :20] -= 3 + fall_per_cell_m * numpy.arange(20, 0, -1)
     result = run_with_outlets(
-        lambda line: run_inflows(tmp_path, elevations, [0, 55], line), elevations, {"south", "west"}
+        lambda line: run_inflows(tmp_path, elevations, [0, 55], line),
+        elevations,
+        fall_per_cell_m < 0.01,
+        {"south", "west"},
     )
     assert 0 < result < 30
 
@@ -264,7 +271,9 @@ def test_main_arm_keeps_its_share_at_a_fork_below_the_inflow(tmp_path, row_count
     elevations += numpy.where(distances <= 1, -3, 0.01 * distances)
     settings = f"inflow = [{{point = [305, {10 * row_count - 605}], file = 'series.csv'}}]\n"
     settings += "gauge = [{name = 'a', line = [[355, 20], [255, 20]]}]\n"
-    assert not run_with_outlets(lambda line: run_terrain(tmp_path, elevations, settings + line), elevations)
+    assert not run_with_outlets(
+        lambda line: run_terrain(tmp_path, elevations, settings + line), elevations, row_count == 92
+    )
     discharge = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
     assert discharge == pytest.approx(20 / (1 + 2**0.5), rel=0.05)
 
@@ -313,7 +322,9 @@ def test_inflows_of_a_random_river_and_its_tributary_arrive_downstream(tmp_path,
     cells = [(random.randint(0, 70), 22), (tributary_row, random.randint(44, 64))]
     cells = cells[:: 1 - 2 * (seed % 2)]
     result = run_with_outlets(
-        lambda line: run_point_inflows(tmp_path, elevations, cells, f"manning_n = 0.02\n{line}"), elevations
+        lambda line: run_point_inflows(tmp_path, elevations, cells, f"manning_n = 0.02\n{line}"),
+        elevations,
+        seed in (9, 21, 24, 30),
     )
     assert result == DISCHARGE
 
@@ -354,7 +365,7 @@ def test_lateral_inflow_on_a_nearly_level_reach_leaves_the_outlet_open(tmp_path,
     elevations[:3, 2:5] -= 4 * (seed % 4 // 2)  # A lower point of the outline, outside the channel.
     rows = [0, random.randint(50, 75)]
     rows = rows[:: 1 - 2 * (seed % 2)]
-    result = run_with_outlets(lambda line: run_inflows(tmp_path, elevations, rows, line), elevations)
+    result = run_with_outlets(lambda line: run_inflows(tmp_path, elevations, rows, line), elevations, seed % 4 >= 2)
     assert result == pytest.approx(40, rel=0.1)
 
 
@@ -385,6 +396,8 @@ def test_pool_and_mound_do_not_reverse_a_river(tmp_path):
 
 @pytest.mark.parametrize("seed", range(24))
 def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_path, seed):
+    """The odd seeds have pools. In six others, the thalweg's crossings are as deep as the whole fall of 0.18 m."""
+    is_refused = seed % 2 == 1 or seed in (4, 6, 10, 12, 16, 20)
     random = numpy.random.RandomState(seed)
     rows, columns = numpy.mgrid[:90, :70]
     inflow_row, half_width = random.randint(5, 50), random.choice([2, 6, 16])
@@ -403,7 +416,10 @@ def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_
     )
     assert run_terrain(tmp_path, elevations, f"{settings}\nclosed_edges = ['north']") is None
     expected = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
-    assert run_with_outlets(lambda line: run_terrain(tmp_path, elevations, f"{settings}\n{line}"), elevations) is None
+    assert (
+        run_with_outlets(lambda line: run_terrain(tmp_path, elevations, f"{settings}\n{line}"), elevations, is_refused)
+        is None
+    )
     actual = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
     assert actual == pytest.approx(expected, rel=0.01)
 

@@ -4,7 +4,7 @@ import signal
 import sys
 import textwrap
 
-from commands import finish_command, run_command, wait_until
+from commands import NEAP, finish_command, run_command, wait_until
 from python_package import PACKAGE_ENVIRONMENT
 
 
@@ -35,6 +35,28 @@ def test_functions_closures_and_local_modules_travel(tmp_path):
     """
     expected = ["[[1, 1, 1], 1] []", "[19, 'b']", "2", "3", "cannot schedule new futures after shutdown"]
     assert run_script(source, tmp_path).splitlines() == expected
+
+
+def test_reloaded_module_replaces_its_earlier_code(tmp_path):
+    (tmp_path / "model.py").write_text("def get_factor():\n    return 2\n")
+    source = """
+        import importlib, model, pathlib
+        with neap.start_local(1).executor() as executor:
+            print(executor.submit(model.get_factor).result())
+            pathlib.Path("model.py").write_text("def get_factor():\\n    return 300\\n")
+            importlib.reload(model)
+            print(executor.submit(model.get_factor).result())
+    """
+    assert run_script(source, tmp_path).split() == ["2", "300"]
+
+
+def test_unverified_results_have_a_warning(start_cluster, tmp_path):
+    cluster = start_cluster(2, "--workers", 0)
+    run_command(NEAP, "cluster", "up", "--sites", 3, "--dir", cluster.directory, "--workers", 1)
+    cluster.start_sites(3)
+    (tmp_path / "script.py").write_text("import neap\nprint(neap.connect().executor().submit(abs, -1).result())")
+    result = cluster.run_command(sys.executable, "script.py", environment=PACKAGE_ENVIRONMENT, cwd=tmp_path)
+    assert result.stdout == b"1\n" and "RuntimeWarning: the results are not verified" in result.stderr
 
 
 def test_failed_call_spares_the_others_of_its_batch(tmp_path):

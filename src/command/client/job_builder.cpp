@@ -26,8 +26,9 @@ TreePacker create_packer(TreeDigests& digests, PartMap& parts) {
 /// Adds a file or directory. A link whose target is inside it stays a link, and any other is followed.
 class SourceWalker {
  public:
-  SourceWalker(TreePacker& packer, const CommandOptions& options, bool keeps_times)
-      : packer_(packer), keeps_times_(keeps_times) {
+  /// An image keeps its files' times, by which Python checks a compiled module, and often has unused dangling links.
+  SourceWalker(TreePacker& packer, const CommandOptions& options, bool is_image)
+      : packer_(packer), is_image_(is_image) {
     for (const fs::path& directory : options.excluded_directories) {
       excluded_directories_.insert(fs::weakly_canonical(fs::absolute(directory)));
     }
@@ -48,7 +49,7 @@ class SourceWalker {
         add_source(target, path);
       }
     } else if (fs::is_regular_file(status)) {
-      packer_.add_file(source, path, keeps_times_);
+      packer_.add_file(source, path, /*keeps_time=*/is_image_);
     } else if (fs::is_directory(status) && !excluded_directories_.contains(source)) {
       if (!open_directories_.insert(source).second) {
         throw std::runtime_error(fmt::format("a link to {} makes that directory contain itself", source.string()));
@@ -60,11 +61,15 @@ class SourceWalker {
         add_path(root, child, path / child.filename());
       }
       open_directories_.erase(source);
+    } else if (!fs::is_directory(status) && !is_image_) {
+      throw std::runtime_error(fmt::format(
+          "the input {} is {}", source.string(),
+          fs::is_symlink(status) ? "a link to a file that does not exist" : "neither a regular file nor a directory"));
     }
   }
 
   TreePacker& packer_;
-  bool keeps_times_;
+  bool is_image_;
   std::set<fs::path> excluded_directories_;
   std::set<fs::path> open_directories_;
 };
@@ -107,8 +112,7 @@ PackedCommand pack_command(const CommandOptions& options) {
   }
 
   TreePacker image_packer = create_packer(packed.command.image, packed.parts);
-  // Python checks a compiled module by the time of its source.
-  SourceWalker image_walker(image_packer, options, /*keeps_times=*/true);
+  SourceWalker image_walker(image_packer, options, /*is_image=*/true);
   std::vector<fs::path> roots;
   for (const TreeSource& entry : options.image) {
     image_walker.add_source(entry.source, entry.path);
@@ -126,7 +130,7 @@ PackedCommand pack_command(const CommandOptions& options) {
   image_packer.finish_tree();
 
   TreePacker file_packer = create_packer(packed.command.files, packed.parts);
-  SourceWalker file_walker(file_packer, options, /*keeps_times=*/false);
+  SourceWalker file_walker(file_packer, options, /*is_image=*/false);
   for (const fs::path& directory : options.input_directories) {
     file_walker.add_source(directory, fs::is_directory(directory) ? "" : directory.filename());
   }

@@ -46,6 +46,7 @@ class JobBuilder {
 
   /// `files` are added to the run's working directory.
   void add_run(uint64_t index, std::vector<std::string> arguments, std::span<const FilePart> files = {});
+  const Job& get_job() const { return job_; }
   /// Identifies the command and all runs that were added, whatever their timeout.
   std::string compute_fingerprint() const;
   /// Omits the runs for which `is_complete` returns true. Returns nothing if none remains.

@@ -2,9 +2,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <fnmatch.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 
 #include <csignal>
 #include <fstream>
@@ -53,9 +53,7 @@ std::set<std::string> list_output_files(const fs::path& directory, const std::ve
   std::set<std::string> paths;
   for (const auto& entry : fs::recursive_directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
     const std::string path = entry.path().lexically_relative(directory);
-    const auto matches_path = [&path](const std::string& pattern) {
-      return ::fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
-    };
+    const auto matches_path = [&path](const std::string& pattern) { return matches_pattern(pattern, path); };
     if (fs::is_regular_file(entry.symlink_status()) && std::ranges::any_of(patterns, matches_path)) {
       paths.insert(path);
     }
@@ -112,6 +110,12 @@ class Runner {
     if (fs::space(directory_).available < 2 * kMinFreeDiskBytes) {
       throw std::runtime_error(fmt::format("{} has under {} MiB free", directory_.string(), kMinFreeDiskBytes >> 19U));
     }
+    // Otherwise the command would fail to start, and that would pass for its result.
+    struct statvfs file_system {};
+    check_system_call(::statvfs(directory_.c_str(), &file_system), "statvfs");
+    if ((file_system.f_flag & ST_NOEXEC) != 0) {
+      throw std::runtime_error(fmt::format("{} is on a file system that is mounted noexec", directory_.string()));
+    }
     if (!image_ || image_digests_ != command.image) {
       image_.emplace(fs::canonical(directory_) / "images", compute_digest(encode_value(command.image)),
                      [&](const fs::path& tree) { return unpack_trees({&command.image}, tree); });
@@ -139,7 +143,7 @@ class Runner {
       std::string stored_path = path;
       const std::string top_name = path.substr(0, path.find('/'));
       if (top_name == "stdout" || top_name == "stderr" || top_name == "exit_code") {
-        stored_path = ".renamed/" + path;
+        stored_path = std::string(kRenamedOutputPrefix) + path;
       }
       fs::permissions(launch.working_directory / path, fs::perms::owner_read, fs::perm_options::add);
       packer.add_file(launch.working_directory / path, stored_path, /*keeps_time=*/false);
