@@ -10,11 +10,11 @@ This continues [the last review](changed-tests-0.7.0.md). Each verdict is model-
 | Fault scenarios that demand progress | No disk is destroyed for 1 s after a bit flip | It followed [a failing seed](bug-corruption-and-disk-loss-in-one-scenario.md), which had two faults on one shard. Accepted, but it also separates faults on unrelated shards, which could be restored |
 | `VerifiedProgram`: a run whose only site is slow or throttled, or whose sites all leave | Three runs instead of two. The test of the leave has one chain, so that the other run has unused sites | Both runs now proceed at once. The review found that a leave could restart a run, against P4; the product was changed, so that it cannot |
 | `SlowSite.CostsAVerifiedProgramUnderATenth...` | The program is four times as long. The old one is `KnownBug.SlowSiteCostsAShortVerifiedProgramUnderATenth`, at 1.21 | Its baseline halved, and finding the slow site still takes 11 s. The limit was first raised to 1.25, and restored to 1.1 after the review |
-| `WrongResult.DiscardsACheckpoint...`, verified | It detects a restart by a fault point, not by the task count | Possibly weaker: a third run reaches that fault point too |
-| `test_upgrade.py` | Unfinished programs without `--durable` restart instead of resuming | That is the new rule for upgrades |
-| Seven tests of `test_flood_river_course.py`, and `InflowDoesNotLeaveThroughTheUpstreamEdge` | They accept a refusal, and then require the same discharge with the line that the error gave | The tool now refuses an unclear river. No tolerance was widened. As reviewed, the seven did not bound the number of refusals |
+| `test_upgrade.py` | Unfinished programs without `--durable` restart instead of resuming | That is the new rule for upgrades. After the review, it checks each program's attempt number |
+| Seven tests of `test_flood_river_course.py`, and `InflowDoesNotLeaveThroughTheUpstreamEdge` | They accept a refusal, and then require the same discharge with the line that the error gave | The tool now refuses an unclear river. No tolerance was widened. After the review, each names the cases that are refused, such as 19 of 20 undulating beds |
 | The range of a verified program in `monitor_test.cpp` | One case instead of two | The old cases were about successive runs. The expected time follows the model under test |
 | `ConfinesTheLoadingOfAModule`, `needs_library` | It expects the inspection's message | The message is stricter, but the case no longer reaches the loader. `initializer_opens_file` still does |
+| `InjectedDefect.forgotten_outcome` | The directed `PendingOutcome` catches the defect, instead of a search through seeds that took up to 830 s | It is as strict for the product: it crashes the coordinator at each 20 ms step, and also runs without the defect. But it no longer shows that the `progress` check of the random scenarios finds this defect |
 | `no_leak` | It allows the usage records `hi` and `hh`, and `hw` beside its program's end event | `hw` is as strict as `ht`. The other two have no bound here, but in `UsageHistoryTest.KeepsABoundedNumberOfRecords` |
 
 ## As strict or stricter
@@ -24,8 +24,10 @@ This continues [the last review](changed-tests-0.7.0.md). Each verdict is model-
 | All expected failures | Each has `KnownBug` in its name. A failed setup of `test_small_items_stay_below_the_cap` no longer counts as its expected failure |
 | Two expected failures that were pinned to seeds | `UnsavedRelocation` and `LateVerdict` are directed, and pass |
 | `OverloadedVotersKnownBug` | It tries seeds 1 to 4 until one shows the bug, since seed 1 stopped doing so. A fix must pass all four |
-| `ShardPlacement.RandomChurn...` | See [the chain of backups](active-backups-model.md) |
+| `ShardPlacement.RandomChurn...` | It also runs with sites that have workers |
 | Tests of verification and audits | They count runs instead of attempts. `RunsEachTaskOnceInEachOfTwoDisjointSets` also checks the overlap in time. `FinishedRun` became two tests with the same loss bound. `WaitsOnASingleSite...` expects no end, instead of no task. `LeavesAThrottledSite` keeps its 280 s of slack |
+| `WrongResult` | It detects a restart by a fault point, not by the task count. After the review, it excludes a restart that a comparison has caused |
+| `FinishesOnTheLastSiteIfVerificationIsOptional` | Both runs now end on the last site, so it expects two in either case |
 | `test_resume_ends_a_leave_that_waits_for_a_stalled_disk` | It waits for the line that names the stalled disk, since that site may now fail over |
 | Four `late` cases of `monitor_test.cpp` | Their inputs are later, since `late` now has a narrower meaning. New cases cover the band that became `at risk` |
 | `CoreHistoryTest` | `PoolUsageTest` replaces it, and also checks that the work is conserved |
