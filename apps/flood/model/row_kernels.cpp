@@ -13,6 +13,10 @@ namespace {
 
 using namespace simd;  // NOLINT(google-build-using-namespace)
 
+/// With AVX-512, square roots and divisions limit the speed. What relieves the divider there slows narrower vectors
+/// (journal/night-waiting.md).
+constexpr bool kIsLimitedByDivider = kLaneCount == 16;
+
 /// (kQuantaPerMetre / kGravityMPerS2)^(1/3), which saves a multiplication in the Froude number.
 constexpr float kRootScale = 94.927F;
 
@@ -68,6 +72,9 @@ Floats compute_allowance(const StepCoefficients& step, Floats depth, Floats west
 /// |q|, oscillates in the thin sheets that rain makes on slopes.
 Floats apply_friction(Floats friction, Prediction face, Floats transverse_sum) {
   const auto [predicted, depth] = face;
+  if (kIsLimitedByDivider && !is_any_set(predicted != 0)) {
+    return predicted;
+  }
   const Floats transverse = 0.25F * transverse_sum;
   const Floats root = compute_inverse_cube_root(depth);
   const Floats scaled_magnitude = root * sqrt(predicted * predicted + transverse * transverse);
@@ -190,6 +197,23 @@ void update_depths(StepCoefficients step, int step_index, RowBuffer& row, const 
   }
 }
 
+/// Corrects the north row's x faces, and updates its depths `kLag` columns behind them.
+template <bool kHasRoughness>
+void complete_north_row(StepCoefficients step, RowStep rows, const char*& prefetch_address) {
+  // The update runs while the faces wait for the divider. A lag of a whole row gives two separate loops.
+  constexpr int kLag = kIsLimitedByDivider ? 4 * kBlockWidth : kRowCapacity;
+  RowBuffer& north = *rows.north;
+  int begin = rows.north_columns.begin;
+  const int end = rows.north_columns.end;
+  correct_x_faces<kHasRoughness>(step, north, *rows.centre, {begin, min(begin + kLag, end)}, prefetch_address);
+  for (; begin + kLag < end; begin += kLaneCount) {
+    correct_x_faces<kHasRoughness>(step, north, *rows.centre, {begin + kLag, begin + kLag + kLaneCount},
+                                   prefetch_address);
+    update_depths(step, rows.step, north, *rows.centre, {begin, begin + kLaneCount});
+  }
+  update_depths(step, rows.step, north, *rows.centre, {begin, end});
+}
+
 template <bool kHasRoughness>
 [[gnu::flatten]] void advance_rows(const StepCoefficients& step, const RowStep& rows) {
   const auto* prefetch_address = static_cast<const char*>(rows.prefetch_address);
@@ -212,8 +236,7 @@ template <bool kHasRoughness>
   });
   advance_y_faces<kHasRoughness>(step, rows, prefetch_address);
   visit_outlets(rows, Axis::kY, [&](int index) { get_outside_row(index)->depth[index] = 0; });
-  correct_x_faces<kHasRoughness>(step, *rows.north, *rows.centre, rows.north_columns, prefetch_address);
-  update_depths(step, rows.step, *rows.north, *rows.centre, rows.north_columns);
+  complete_north_row<kHasRoughness>(step, rows, prefetch_address);
 }
 
 /// The discharges are limited again, because losses, stages and walls may have changed since the start of the step.
