@@ -127,7 +127,7 @@ class OutageScenario {
         return record->verification->partition.find_run(fixture_.cluster.get_site(index).get_report().process.site) !=
                choice;
       });
-    } else if (choice < 4 && record) {
+    } else if (choice < 4 && record && !fixture_.get_view().shards.empty()) {  // A starting site has no view.
       indexes = fixture_.find_replicas(get_home_shard(fixture_.get_view(), fixture_.program));
     } else if (choice == 4) {
       indexes = {indexes.at(draw_index(indexes.size()))};
