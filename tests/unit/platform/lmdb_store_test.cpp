@@ -2,6 +2,9 @@
 #include "platform/real/lmdb_store.h"
 
 #include <sys/mman.h>
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#include <sanitizer/common_interface_defs.h>
+#endif
 
 #include <fstream>
 
@@ -154,6 +157,9 @@ TEST_F(LmdbStoreTest, UnreadablePageEndsTheProcessWithAnError) {
 
 TEST_F(LmdbStoreTest, UnreadableValueOfTheCallerIsNotBlamedOnTheStore) {
   const auto put_unreadable_value = [this] {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    __sanitizer_set_report_path("stderr");  // This child's fault is intended, and a report file would fail the run.
+#endif
     const MemoryMapping mapping(kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
     const Buffer value({mapping.get_bytes().data(), [](std::byte* /*bytes*/) {}}, kPageBytes);
     store->commit_mutations({{.key = "key", .value = {value, {}}}});
