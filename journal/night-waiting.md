@@ -14,7 +14,7 @@ varied by over 10% between runs, so only shares of a profile and variants that a
 
 ### Counted
 
-The tiles of seed 41 for one member of each forecast, with every cell wet. The default tiles are 590 to 800 columns wide.
+The tiles of seed 41 for one member of each forecast, with every cell wet. The largest forecast has 117 tiles of 800 x 703 cells.
 
 | Tiling | Tiles | Computed updates for each owned one | Halo cells received for each owned one |
 |---|---|---|---|
@@ -75,8 +75,8 @@ Dropped:
 
 | Attempt | Result |
 |---|---|
-| Also joining the measurement and the x prediction with the y faces | 1% better than the built loop in one run, and 3 to 4% worse in three |
-| Skipping the root of the Froude limit where a bound shows that no lane needs it | 14% slower |
+| Also joining the measurement and the x prediction with the y faces | 1% better than the built loop in one run, and 3 to 5% worse in three |
+| Skipping the root of the Froude limit where a bound shows that no lane needs it | 15% slower |
 | Skipping the limiter of dry blocks too, in the callers' loops | No better under storms, and 4 to 5% worse under uniform rain. The cause was not found |
 | Exactly rounded roots from an estimate and fused multiplications | Not tried: the SDK refuses the estimating instructions |
 
