@@ -1,5 +1,6 @@
 #include "checkpoint/block_window.h"
 
+#include "base/assert.h"
 #include "checkpoint/transfer.h"
 
 namespace neap::checkpoint {
@@ -52,6 +53,7 @@ void BlockWindow::send_requests() {
 
 void BlockWindow::release_bytes(const BlockTransferKey& key) {
   if (const auto entry = requested_bytes_.find(key.peer); entry != requested_bytes_.end()) {
+    NEAP_ASSERT(key.block.byte_count <= entry->second && entry->second <= total_requested_bytes_);
     total_requested_bytes_ -= key.block.byte_count;
     entry->second -= key.block.byte_count;
     if (entry->second == 0) {

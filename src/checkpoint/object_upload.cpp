@@ -1,5 +1,6 @@
 #include "checkpoint/object_upload.h"
 
+#include "base/assert.h"
 #include "checkpoint/intervals.h"
 #include "parameters/checkpoints.h"
 #include "replication/shard_health.h"
@@ -125,6 +126,7 @@ bool ObjectUpload::add_holder(const std::vector<SiteId>& other_holders) {
   if (site == kNoSite || (policy_.extra_copy && asked_sites_.size() >= kMaxExtraCopyAttemptCount)) {
     return false;
   }
+  NEAP_ASSERT(!asked_sites_.contains(site));  // Two copies on one site would count as two holders.
   asked_sites_.insert(site);
   holders_.push_back(site);
   unfinished_holders_[site].change_time = get_platform().loop.get_time();

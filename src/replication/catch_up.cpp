@@ -1,8 +1,11 @@
 #include "replication/catch_up.h"
 
+#include "base/assert.h"
+
 namespace neap::replication {
 
 std::vector<Change> CatchUp::walk_records() {
+  NEAP_ASSERT(is_walking());
   const VersionedRecords& records = store_.get_records();
   std::vector<Change> changes;
   auto entry = records.lower_bound(next_key_.value_or(""));

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/assert.h"
 #include "base/codec.h"
 #include "replication/loan_table.h"
 #include "replication/record_key.h"
@@ -154,6 +155,7 @@ bool Outbox::has_unwritten_messages(ShardId receiver) const {
 }
 
 void Outbox::call_when_acknowledged(ShardId receiver, Callback on_acknowledged) {
+  NEAP_ASSERT(has_unwritten_messages(receiver));
   channels_.at(receiver).unwritten_callbacks.push_back(std::move(on_acknowledged));
 }
 
@@ -275,6 +277,7 @@ void Outbox::send_packets(Channel& channel) {
       return;
     }
     channel.unreleased_bytes -= byte_count;
+    NEAP_ASSERT(packet.index == channel.window.get_appended_count());  // The receiver counts packets by this index.
     channel.window.append_entry(std::move(packet.contents));
     channel.window.send_entries();
     context_.get_platform().reach_fault_point("replication.packet_released");

@@ -92,6 +92,7 @@ void Primary::cut_batch() {
   if (context_.is_rolling_back()) {
     return;
   }
+  NEAP_ASSERT(!is_stopped() && !store_.has_placeholders());
   std::vector<Outbox::Packet> packets = outbox_.form_packets();
   const bool has_previews = !packets.empty() && state_machine_->should_send_previews(save_time_);
   std::vector<Mutation> mutations;
@@ -172,6 +173,7 @@ void Primary::release_saved_batches() {
          unsaved_batches_.front().write_count <= store_.get_synced_count()) {
     UnsavedBatch batch = std::move(unsaved_batches_.front());
     unsaved_batches_.pop_front();
+    NEAP_ASSERT(batch.number == saved_batch_ + 1);  // Batches are saved in order, and none is skipped.
     saved_batch_ = batch.number;
     saved_position_ = batch.position;
     store_.release_displaced_records(batch.generation);
@@ -241,6 +243,7 @@ void Primary::handle_view_change(const ViewChange& change) {
 }
 
 void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
+  NEAP_ASSERT(!store_.has_placeholders());
   std::visit(Overloaded{
                  [&](const LogOpened& opened) {
                    if (LogSender* stream = followers_.find_stream(sender, opened.stream_id)) {

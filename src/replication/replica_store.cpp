@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "base/codec.h"
 #include "replication/record_key.h"
 
@@ -208,6 +209,8 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
     }
     apply_change(records_, std::move(change), generation_, displace_record);
   }
+  // Each placeholder is a loan, and each loan or missing value belongs to a record.
+  NEAP_ASSERT(placeholder_count_ <= loans_.size() && missing_count_ + loans_.size() <= records_.size());
 }
 
 void ReplicaStore::install_snapshot(VersionedRecords&& records, const LogPosition& position) {
@@ -230,6 +233,7 @@ void ReplicaStore::install_snapshot(VersionedRecords&& records, const LogPositio
 
 void ReplicaStore::read_disk_record(const std::string& key,
                                     absl::AnyInvocable<void(std::optional<Record>)> on_read) const {
+  NEAP_ASSERT(is_durable_);
   storage_.read_record(key_prefix_ + kRecordTag + key,
                        [on_read = std::move(on_read)](std::optional<Message> value) mutable {
                          on_read(value ? std::optional(decode_record(*value)) : std::nullopt);
@@ -310,6 +314,7 @@ void ReplicaStore::write_with_position(std::vector<Mutation> mutations, bool is_
 void ReplicaStore::write_mutations(std::vector<Mutation> mutations) {
   storage_.write_batch(std::move(mutations), [this, count = ++write_count_, handle = std::weak_ptr(on_synced_)] {
     if (const auto on_synced = handle.lock()) {
+      NEAP_ASSERT(count == synced_count_ + 1);
       synced_count_ = count;
       (*on_synced)();
     }

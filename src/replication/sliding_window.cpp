@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace neap::replication {
 
 SendWindow::SendWindow(const ShardContext& context, const ProcessId& receiver, Priority priority, uint64_t first_index,
@@ -66,6 +68,7 @@ void SendWindow::handle_receipt(const Receipt& receipt) {
   if (receipt.gap_attempt == attempt_) {
     rewind_to(receipt.received_count);
   }
+  NEAP_ASSERT(first_index_ <= next_index_ && next_index_ <= get_appended_count() && in_flight_bytes_ <= queued_bytes_);
   if (entries_.empty()) {
     retry_timer_.stop();
   }
