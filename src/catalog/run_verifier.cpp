@@ -253,11 +253,12 @@ bool RunVerifier::supply_starved_run(std::span<const SiteId> sites) {
     return true;
   }
   // A leave or a crash must cost the other run nothing, but a slow site must not delay the program until that run ends.
-  const bool has_slow_site =
-      has_only_long_suspensions(get_view(), std::min(compute_wait_time(), kRepeatedSuspensionPeriod)) &&
-      std::ranges::any_of(std::views::keys(*get_view().suspensions), [&](SiteId site) {
-        return is_site_active(get_view(), site) && partition.find_run(site) == index;
-      });
+  const Duration min_period = std::min(compute_wait_time(), kRepeatedSuspensionPeriod);
+  const bool has_slow_site = std::ranges::any_of(*get_view().suspensions, [&](const auto& entry) {
+    const auto& [site, suspension] = entry;
+    return is_site_active(get_view(), site) && partition.find_run(site) == index &&
+           std::chrono::seconds(suspension.period_s) >= min_period;
+  });
   if (!has_slow_site && (!other_run.has_finished() || wait_for_sites())) {
     return false;
   }

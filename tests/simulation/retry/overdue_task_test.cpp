@@ -128,6 +128,21 @@ double measure_verified_slowdown(int round_count) {
 
 TEST(SlowSite, CostsAVerifiedProgramUnderATenthInAPoolOfThree) { EXPECT_LT(measure_verified_slowdown(200), 1.1); }
 
+TEST(SlowSite, CostsAVerifiedProgramUnderATenthWhileAnotherSiteIsDown) {
+  Submission submission = RetryFixture::make_program("phases", 10, 300);
+  submission.is_verified = true;
+  RetryFixture baseline(2, 100ms);
+  const std::string expected_output = baseline.run_program(submission);
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    RetryFixture fixture(4, 100ms, seed);
+    fixture.cluster.kill_site(3);
+    fixture.cluster.get_simulator().run_for(30s);
+    fixture.break_site(seed % 3, {.slowdown = 10});
+    EXPECT_EQ(fixture.run_program(submission), expected_output);
+    EXPECT_LT(1.0 * fixture.last_run_time / baseline.last_run_time, 1.1) << "seed " << seed;
+  }
+}
+
 // Expected to fail: speed samples take 11 s to find the only site of a run slow, and the baseline takes 50 s.
 TEST(KnownBug, SlowSiteCostsAShortVerifiedProgramUnderATenth) {
   const double ratio = measure_verified_slowdown(50);
