@@ -46,6 +46,11 @@ uint32_t compute_effect_bits(const TaskResult& result) {
   return bits;
 }
 
+bool admits_only_site(const SiteFilter& filter, SiteId site) {
+  return filter.min_site == kNoSite && filter.max_site == kNoSite && filter.exceptions.size() == 1 &&
+         filter.exceptions.contains(site);
+}
+
 bool is_cheap(const RepeatableTask& task) { return task.inputs.get_byte_count() <= kMaxCheapInputBytes; }
 
 /// Returns whether the audit follows the batch with its record, which gives the backup most of its inputs.
@@ -94,9 +99,11 @@ bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, cons
   if (!is_enabled()) {
     return false;
   }
-  // The entry task's audit is in another shard if the site is the primary of several.
+  // The entry task's audit is in another shard if the site is the primary of several. After a failover no shard of the
+  // site may know of it, so the only site of a run always counts.
   const auto is_entry_site = [&] {
     return microthread == abi::kEntryMicrothread || audited_effects_.contains({origin, abi::kEntryMicrothread}) ||
+           admits_only_site(link_.get_site_filter(), origin) ||
            (origin == sender_.get_local_site() &&
             sender_.find_run_time(link_.get_id(), abi::kEntryMicrothread) > Duration());
   };
