@@ -3,6 +3,21 @@
 #include "base/injected_defect.h"
 
 namespace neap {
+namespace {
+
+/// Returns the sites that all results with another digest than `digest` have in common. There must be such a result.
+std::set<SiteId> list_common_dissenting_sites(std::span<const RunResult> results, const Uid& digest) {
+  std::optional<std::set<SiteId>> sites;
+  for (const RunResult& result : results) {
+    if (result.output_digest != digest) {
+      sites = sites.value_or(result.sites);
+      std::erase_if(*sites, [&result](SiteId site) { return !result.sites.contains(site); });
+    }
+  }
+  return sites.value();
+}
+
+}  // namespace
 
 bool RunResult::shares_site(const RunResult& other) const {
   return std::ranges::any_of(sites, [&other](SiteId site) { return other.sites.contains(site); });
@@ -32,6 +47,15 @@ std::set<SiteId> select_avoided_sites(std::span<const RunResult> results) {
   const auto confirmed = std::ranges::find_if(
       results, [results](const RunResult& result) { return is_digest_confirmed(results, result.output_digest); });
   if (confirmed == results.end()) {
+    // After an outage, two right results may have a site in common. One faulty site then explains only their digest.
+    std::set<std::set<SiteId>> suspect_sets;
+    for (const RunResult& result : results) {
+      suspect_sets.insert(list_common_dissenting_sites(results, result.output_digest));
+    }
+    suspect_sets.erase(std::set<SiteId>());
+    if (results.size() > 2 && suspect_sets.size() == 1) {
+      return *suspect_sets.begin();
+    }
     // The larger set can be divided again.
     return std::ranges::min(results.last(2), {}, [](const RunResult& result) { return result.sites.size(); }).sites;
   }

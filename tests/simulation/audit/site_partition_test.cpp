@@ -78,5 +78,11 @@ TEST(RunResults, ConfirmADigestOnlyFromDisjointSites) {
   EXPECT_EQ(select_avoided_sites(results), std::set<SiteId>{2});
 }
 
+TEST(AvoidedSites, AreThoseOfAllDissentingRunsIfTheRightRunsShareASite) {
+  const Uid right{1, 1};
+  const std::vector<RunResult> results{{{2, 2}, {4, 3}}, {right, {1, 2}}, {right, {1, 3}}, {{3, 3}, {4, 2}}};
+  EXPECT_EQ(select_avoided_sites(results), std::set<SiteId>{4});
+}
+
 }  // namespace
 }  // namespace neap
