@@ -35,5 +35,5 @@
 | modules/purity/CMakeLists.txt | Addition only. |
 
 ## Not reviewed
-The three tests without audits in bug-short-program-publishes-falsified-output.md. `BusyNoticeTest.IsNotSentForABlockedLoop` failed under load
+The three tests without audits in bugs/short-program-publishes-falsified-output.md. `BusyNoticeTest.IsNotSentForABlockedLoop` failed under load
 and with TSan, because the start of its sites used CPU time; it now sets the notice afterwards, and a notice needs 2 ms of CPU time.

@@ -51,7 +51,7 @@
 
 | Test | Now |
 |---|---|
-| `LeaverSendsATile...` | Its limit holds at all eight instants, with audits ([fix](bug-leaver-flushes-departing-tiles.md)) |
+| `LeaverSendsATile...` | Its limit holds at all eight instants, with audits ([fix](bugs/leaver-flushes-departing-tiles.md)) |
 | `OfMinutesIsLegal...` | Unchanged. `ChainOfLongTasks` requires 50 minutes for the output without audits, and for the last commit with them |
 | transfer_test | A durable submission has the old bound. An ordinary one has three transfers, since its third copy also goes to the backup |
-| `MemberStall` | Still an expected failure, over nine seeds; [0.4.0 misses the limit as often](bug-leave-to-one-site-stalls-longer.md) |
+| `MemberStall` | Still an expected failure, over nine seeds; [0.4.0 misses the limit as often](bugs/leave-to-one-site-stalls-longer.md) |

@@ -80,7 +80,7 @@ Gaps in the rule for refused outputs:
 | W9 | A loss bound of an hour; the spill failure; absent seeds | The default bound has cases now. The other two are unchanged |
 | W10 | Four relaxed limits of speed and traffic | Unchanged: 0.4, 150, 350 and 1/6 |
 | W11 | Retried tests | `BrieflyRunTask...` runs once. The other two still repeat until they reach a fault point, but assert on each run |
-| W12 | Disabled tests | Both `ForecastCrash` tests run. Five stay disabled, of which `Drain.TwoHundredOf420Sites...` [fails](bug-drain-to-few-servers-is-late.md) |
+| W12 | Disabled tests | Both `ForecastCrash` tests run. Five stay disabled, of which `Drain.TwoHundredOf420Sites...` [fails](bugs/drain-to-few-servers-is-late.md) |
 | W13 | Skipped tests | `ColdBuffersSpillFirst...` is restored. The skips for terrain and mount namespaces remain. Sanitizers still omit `fuzz_test`, and TSan the worker |
 | W14 | Five fixes with no test | All have one. Their authors report a failure without the fix for two: racing range writes and `SIGCHLD` |
 | W15 | Recalls; old failed seeds; 100,000 seeds | Recalls have seeds. The rest is unchanged |

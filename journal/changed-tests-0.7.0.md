@@ -18,7 +18,7 @@ About 6,500 seeds ran with these rules, 2,000 of them from 12,000,000,000. Five 
 
 | Seeds | Cause |
 |---|---|
-| 12000001205, 12000001651 | [A bug of the product](bug-late-verdict-refuses-recomputed-output.md) |
+| 12000001205, 12000001651 | [A bug of the product](bugs/late-verdict-refuses-recomputed-output.md) |
 | 1268, 1917 | The first version of the rule for `hj` did not allow for a damaged event |
 | 12000001872 | The first version of the rule for "no third site" did not allow for a third site whose workers stay broken. Other changes had shifted this seed before the rule was corrected |
 
@@ -33,8 +33,8 @@ Gaps that remain:
 |---|---|
 | `BrieflyRunTaskResumesElsewhere...` | **Restored.** The original, with the default limit and its repeated setup, runs beside its replacement. Both passed 100 times on a loaded host |
 | `CommutativeWritesRunAtTheOwner` (W10) | **Restored** to 100 moves. It makes 53 |
-| `OfMinutesIsLegal...`, and the other three limits of W10 | The product misses the original limits, which are now [strict expected failures](bug-relaxed-speed-limits.md). The relaxed ones must still hold |
-| `MemberStall.ALeaveCostsOneTransfer...` | Unchanged, since it already is a [strict expected failure](bug-leave-to-one-site-stalls-longer.md) of the original limit. The original seed stalls for 0.97 s |
+| `OfMinutesIsLegal...`, and the other three limits of W10 | The product misses the original limits, which are now [strict expected failures](bugs/relaxed-speed-limits.md). The relaxed ones must still hold |
+| `MemberStall.ALeaveCostsOneTransfer...` | Unchanged, since it already is a [strict expected failure](bugs/leave-to-one-site-stalls-longer.md) of the original limit. The original seed stalls for 0.97 s |
 | `InjectedDefect.trusted_old_disk`, `forgotten_outcome` | **Confirmed** at 03b4256: a search from seed 0 finds them at 737 and 1650, within the same 4,000 seeds. The first again starts at 0. The start seed of the second saves only time |
 | W5: bounds under 6 s | Still skipped. Without the skip, 7 of 800 seeds fail, by at most 11 tasks. Only tests can set those bounds of 0.3 and 1.2 s, so they are no promise |
 | W5: over 1,500 steps | Still skipped, for CPU time. With 1,500 to 12,000 steps, 200 seeds passed, with 24 rollbacks |
@@ -47,7 +47,7 @@ Gaps that remain:
 
 | Change | Verdict |
 |---|---|
-| 39a68ef powers a former clone's machine when all faults end | **Weaker, accepted.** Without it, seed 62082843 stalls: the admitted clone is destroyed, the other replicas' sites have restarted, and the original waits for the clone's machine, as its message says. That is a cost in availability of [the fix for clones](bug-known-n45-cloned-directory.md), within P6's limit that awaited machines must return. The machine brings back no data, and no check changes |
+| 39a68ef powers a former clone's machine when all faults end | **Weaker, accepted.** Without it, seed 62082843 stalls: the admitted clone is destroyed, the other replicas' sites have restarted, and the original waits for the clone's machine, as its message says. That is a cost in availability of [the fix for clones](bugs/known-n45-cloned-directory.md), within P6's limit that awaited machines must return. The machine brings back no data, and no check changes |
 | The expected failure for supercritical flow was deleted with the undone kernel | **A mistake, restored.** The bug is open: the depth is 0.47 m instead of 0.23 m |
 | `LeaveWithoutQuorum` lost two cases with the undone fix | **Weaker.** The case with no reachable site was an expected failure of an open bug, and also checked the result. It is restored |
 | `FloodWaveOverAPlane...` allows four cells in one case | As at caf1e16. The limit of 30 m is a strict expected failure |
@@ -62,7 +62,7 @@ A second reviewer read all changes of tests in 03b4256..1ae6d2f, the narrower ch
 
 | Change | Verdict |
 |---|---|
-| `no_lost_frames` lets a timeout lose a shard with one failed and one offline replica | **Weaker, by design:** it is the rule of [a fix](bug-offline-replica-blocks-rollback.md). The check has since got its own predicate for that case, which is unreviewed |
+| `no_lost_frames` lets a timeout lose a shard with one failed and one offline replica | **Weaker, by design:** it is the rule of [a fix](bugs/offline-replica-blocks-rollback.md). The check has since got its own predicate for that case, which is unreviewed |
 | Rain with steps of 1, 3, 6 and 6 hours is refused | **Weaker** on accepted input, and stricter on gaps |
 | A checkpoint's delay of 8 s before it substitutes a holder now scales with the loss bound, after the new seed 13000000216 failed `loss_bound` | **It changes only the timing of tests**, since only they can shorten the bound |
 | `DurableProgramWithAWrongResultFails` is replaced; the narrower checks; three expected failures must now pass | Stricter |
@@ -85,4 +85,4 @@ Each ran with its fix removed, unless the row says otherwise.
 | `ListingAfterALoss.HasTheItemsThatATaskCreatedDuringTheOutage` | Fails, with both of its fixes removed |
 | `RangeOfAVerifiedProgramAllowsForTheCoresOfItsSecondRun` | Fails |
 | W14: `TooManyRunsOfFiredKeys...`, `RetriedRemovalOfAnUnfinishedProgram...`, `test_each_new_directory_is_synced_in_its_parent` | Each fails |
-| `test_commit_of_a_million_tokens_makes_no_site_suspect` | **Passes** without busy notices. It [belongs to no fix](bug-large-commit-blocks-site.md) |
+| `test_commit_of_a_million_tokens_makes_no_site_suspect` | **Passes** without busy notices. It [belongs to no fix](bugs/large-commit-blocks-site.md) |

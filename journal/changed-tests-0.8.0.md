@@ -7,7 +7,7 @@ This continues [the last review](changed-tests-0.7.0.md). Each verdict is model-
 
 | Test | Change | Reason and verdict |
 |---|---|---|
-| Fault scenarios that demand progress | No disk is destroyed for 1 s after a bit flip | It followed [a failing seed](bug-corruption-and-disk-loss-in-one-scenario.md), which had two faults on one shard. Accepted, but it also separates faults on unrelated shards, which could be restored |
+| Fault scenarios that demand progress | No disk is destroyed for 1 s after a bit flip | It followed [a failing seed](bugs/corruption-and-disk-loss-in-one-scenario.md), which had two faults on one shard. Accepted, but it also separates faults on unrelated shards, which could be restored |
 | `VerifiedProgram`: a run whose only site is slow or throttled, or whose sites all leave | Three runs instead of two. The test of the leave has one chain, so that the other run has unused sites | Both runs now proceed at once. The review found that a leave could restart a run, against P4; the product was changed, so that it cannot |
 | `SlowSite.CostsAVerifiedProgramUnderATenth...` | The program is four times as long. The old one is `KnownBug.SlowSiteCostsAShortVerifiedProgramUnderATenth`, at 1.21 | Its baseline halved, and finding the slow site still takes 11 s. The limit was first raised to 1.25, and restored to 1.1 after the review |
 | `test_upgrade.py` | Unfinished programs without `--durable` restart instead of resuming | That is the new rule for upgrades. After the review, it checks each program's attempt number |

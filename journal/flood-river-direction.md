@@ -2,8 +2,8 @@
 
 **Problem.** Every low point of the outline drains, so the ends at which a river enters must be closed. Release 0.7.0 guessed them from trends,
 the inflows' positions, junction angles and four later corrections, in about 850 lines. Each fix moved the error elsewhere:
-[level rivers](bug-level-river-loses-water.md), [short side channels](bug-short-side-channel-drains-river.md) and
-[forks](bug-inflow-below-fork-closes-outlet.md) still lost water with no warning.
+[level rivers](bugs/level-river-loses-water.md), [short side channels](bugs/short-side-channel-drains-river.md) and
+[forks](bugs/inflow-below-fork-closes-outlet.md) still lost water with no warning.
 
 **Decision.** Each end is judged by its own reach, with one test of the slope (`find_clear_direction`). An end that it does not decide is an
 error, which gives the `river_outlets` line for each answer. The results show each edge's share of the outflow.

@@ -42,4 +42,4 @@ idle more, and the channels carry 45% more, probably because each move is larger
 The run of 538 s (`member --sites 12 --workers 1 --tile-size 600 --seed 31`) was normal for 150 s, and then suspended healthy sites
 36 times and moved 7,383 anchors. By reading, a one-core site's daemon delays its worker during a transfer, the task is completed
 elsewhere, and `record_wasted_run` charges the whole delay to the site. Its anchors then move, which delays the receivers. This is
-[N30](bug-known-n30-healthy-sites-suspended.md). The daemon's own CPU time should be excused there, as `PreemptionFilter` does.
+[N30](bugs/known-n30-healthy-sites-suspended.md). The daemon's own CPU time should be excused there, as `PreemptionFilter` does.

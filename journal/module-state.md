@@ -27,7 +27,7 @@ A suspended call's changed pages are copied aside. Unwinding and replaying it in
 
 ### Static locals
 
-Keeping results gave wrong answers, and was later removed: see bug-kept-initializer-side-effect.md.
+Keeping results gave wrong answers, and was later removed: see bugs/kept-initializer-side-effect.md.
 
 `static const int first = argument;` is state, and `static const auto table = compute_table();` is not, but both compile to
 the same guard calls. Keeping every result leaks the first. Keeping none repeats a table's computation in each task. So a

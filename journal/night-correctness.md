@@ -18,5 +18,5 @@ The third run shared its cores with simulations, on a host whose load average ex
 and 48% of all. The fourth had the same build and timeout, and far less competition. The load differed between all runs, so the times do not compare.
 
 The 60 s stall was not reproduced. By reading, `stall_max_s` counts any gap between two commits of one site that begins at a fault, and so also a site
-whose half of the pool has no run. A second run that has lost all its sites also waits up to 60 s, as documented. It is not known whether the load or the [changes to suspension](bug-known-n30-healthy-sites-suspended.md)
+whose half of the pool has no run. A second run that has lost all its sites also waits up to 60 s, as documented. It is not known whether the load or the [changes to suspension](bugs/known-n30-healthy-sites-suspended.md)
 and to the halves raised the number of suspensions. The night without verification was not repeated after caf1e16.

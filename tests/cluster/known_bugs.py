@@ -11,7 +11,7 @@ class KnownBugError(Exception):
 
 def mark_known_bug(slug):
     """Marks a test that must raise KnownBugError, and appends `[KnownBug]` to its name. The fix removes the mark."""
-    failure = pytest.mark.xfail(strict=True, raises=KnownBugError, reason=f"journal/bug-{slug}.md")
+    failure = pytest.mark.xfail(strict=True, raises=KnownBugError, reason=f"journal/bugs/{slug}.md")
     return pytest.mark.parametrize((), [pytest.param(id="KnownBug", marks=failure)])
 
 

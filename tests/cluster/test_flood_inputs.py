@@ -122,8 +122,8 @@ def test_initial_water_and_reported_areas_do_not_depend_on_the_tiling(tmp_path, 
 def test_restarted_member_counts_its_inflow_and_gauge_samples_once(tmp_path):
     (tmp_path / "river.csv").write_text("time_s,discharge_m3_per_s\n0,2\n1200,2\n")
     scenario = write_shaft_scenario(tmp_path, 30)
-    tables = "river_outlets = []\n[[inflow]]\npoint = [200, 200]\nfile = 'river.csv'\n[[gauge]]\nname = 'shaft'\npoint = [315, 205]"
-    scenario.write_text(f"{scenario.read_text()}\n{tables}")
+    tables = "[[inflow]]\npoint = [200, 200]\nfile = 'river.csv'\n[[gauge]]\nname = 'shaft'\npoint = [315, 205]"
+    scenario.write_text(f"{scenario.read_text()}\nriver_outlets = []\n{tables}")
     compare_local_with_sequential([scenario], tmp_path)
     members = read_members(tmp_path / "local")
     assert all(member["restart_count"] > 0 for member in members)

@@ -87,7 +87,7 @@ TEST(Audit, SingleWrongResultIsRecomputedWithoutAQuarantine) {
   EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), Each(false));
 }
 
-// An expected failure: journal/bug-rare-wrong-result-escapes-audits.md.
+// An expected failure: journal/bugs/rare-wrong-result-escapes-audits.md.
 TEST(AuditKnownBug, FindsASingleWrongResultByDefault) {
   const Submission ring = AuditFixture::make_ring(200);
   const std::string expected_output = AuditFixture::compute_expected_output(ring);

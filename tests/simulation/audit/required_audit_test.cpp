@@ -124,7 +124,7 @@ TEST(RequiredAudit, RestartsAProgramWhoseTaskThrowsAfterAWrongAccess) {
   expect_success_despite_errors("accumulate", false, kArgumentError);
 }
 
-// An expected failure: journal/bug-rare-wrong-result-escapes-audits.md.
+// An expected failure: journal/bugs/rare-wrong-result-escapes-audits.md.
 TEST(RequiredAuditKnownBug, RestartsAProgramInWhichAnotherTaskRacesWithAWrongAccess) {
   EXPECT_NONFATAL_FAILURE(expect_success_despite_errors("race", false, kArgumentError), "data race");
 }

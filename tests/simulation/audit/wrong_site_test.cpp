@@ -70,7 +70,7 @@ TEST(DurableRestart, ACancellationPreventsIt) {
   EXPECT_EQ(fixture.count_attempts(), 1);
 }
 
-// Expected to fail: journal/bug-wrong-site-fails-program.md.
+// Expected to fail: journal/bugs/wrong-site-fails-program.md.
 TEST(KnownBug, WrongSiteFailsNoDurableProgramThatHasChangedANamedItem) {
   AuditFixture fixture(3, 1);
   const std::string output = fixture.wait_for_output(submit_counted_rounds(fixture, 0, "assign"));

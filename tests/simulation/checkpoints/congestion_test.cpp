@@ -99,7 +99,7 @@ TEST(CongestedDrainKnownBug, EndsInTimeIfTheShardsNeedHalfOfThat) {
     ASSERT_TRUE(fixture.cluster.wait_until_exited(index, 20min));
   }
   const int64_t drain_s = (fixture.client.get_time() - start_time) / 1s;
-  // An expected failure: journal/bug-drain-to-few-servers-is-late.md.
+  // An expected failure: journal/bugs/drain-to-few-servers-is-late.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(drain_s, 240), "drain_s");
 }
 

@@ -97,7 +97,7 @@ TEST(OverloadedVotersKnownBug, ReleaseEachLeaverOfADrain) {
   for (uint64_t seed = 1; seed <= 4 && unreleased_count == 0; ++seed) {
     drain_with_overloaded_voters(seed, unreleased_count);
   }
-  // An expected failure: journal/bug-drain-to-few-servers-is-late.md.
+  // An expected failure: journal/bugs/drain-to-few-servers-is-late.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreleased_count, 0), "unreleased_count");
 }
 
@@ -105,7 +105,7 @@ TEST_P(LeaveWithoutQuorum, KnownBugRollsNothingBack) {
   stop_desktops_without(kVoterCount - 1);
   fixture.cluster.get_simulator().heal_network();
   const uint64_t rollback_count = finish_program();
-  // An expected failure: journal/bug-known-n20-n21-waits.md.
+  // An expected failure: journal/bugs/known-n20-n21-waits.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
 }
 
@@ -113,7 +113,7 @@ TEST_P(LeaveWithoutQuorum, KnownBugRollsNothingBackIfNoOtherSiteIsReachable) {
   stop_desktops_without(kVoterCount);
   fixture.cluster.get_simulator().heal_network();
   const uint64_t rollback_count = finish_program();
-  // An expected failure: journal/bug-known-n20-n21-waits.md.
+  // An expected failure: journal/bugs/known-n20-n21-waits.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
 }
 

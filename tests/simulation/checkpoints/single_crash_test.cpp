@@ -62,7 +62,7 @@ TEST_P(SingleCrash, RollsNothingBack) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleCrash, testing::Range<uint64_t>(0, 4));
 
-// An expected failure: journal/bug-known-n31-one-crash-rolls-back.md.
+// An expected failure: journal/bugs/known-n31-one-crash-rolls-back.md.
 TEST(IrreproducibleTaskKnownBug, OneCrashRollsNothingBack) {
   SimulatedClusterOptions options{.site_count = 3, .executor = {.max_task_duration = 200ms}};
   options.host.limits.flush_run_time_per_byte = 1ms;

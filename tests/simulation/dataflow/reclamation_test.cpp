@@ -49,14 +49,14 @@ TEST(Reclamation, ElementsFreedInOrderTakeConstantSpace) {
             2 * measure_peak_state("element_reuse", {"chain", "1000"}));
 }
 
-// An expected failure: journal/bug-interleaved-frees-grow-memory.md.
+// An expected failure: journal/bugs/interleaved-frees-grow-memory.md.
 TEST(ReclamationKnownBug, ElementsFreedByInterleavedChainsTakeConstantSpace) {
   const uint64_t small_count = measure_peak_state("element_reuse", {"lanes", "1000", "2"});
   const uint64_t large_count = measure_peak_state("element_reuse", {"lanes", "10000", "2"});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(large_count, 2 * small_count), "large_count");
 }
 
-// An expected failure: journal/bug-freed-names-leak.md.
+// An expected failure: journal/bugs/freed-names-leak.md.
 TEST(ReclamationKnownBug, ANameThatAProgramHasFreedLeavesNoRecord) {
   DataflowFixture fixture(make_options(16));
   for (const char* action : {"store", "free"}) {

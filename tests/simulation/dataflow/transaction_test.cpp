@@ -126,7 +126,7 @@ TEST(Transactions, ContendedPrivateItemsCauseFewRerunsAndTimeouts) {
   EXPECT_LT(simulator.get_fault_point_count("pin.timed_out"), plan.round_count);
 }
 
-// An expected failure: journal/bug-known-n4-contended-items.md.
+// An expected failure: journal/bugs/known-n4-contended-items.md.
 TEST(TransactionsKnownBug, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
   constexpr int kSiteCount = 6;
   DataflowFixture fixture({.site_count = kSiteCount, .executor = {.min_task_duration = 1ms, .max_task_duration = 1ms}});

@@ -145,7 +145,7 @@ TEST(HotItems, UpdatesAndCommutativeWritesFillTheLinkOfTheOwner) {
   }
 }
 
-// An expected failure: journal/bug-known-n26-hot-writes-slow-down.md. Both pools make the same number of updates.
+// An expected failure: journal/bugs/known-n26-hot-writes-slow-down.md. Both pools make the same number of updates.
 TEST(HotItemsKnownBug, CommutativeWritesAreNoSlowerWith300WritersThanWith75) {
   const double small_updates_per_s = run_workload({HotVariant::kWrite, 75, 32, 2, true}).updates_per_s;
   const double large_updates_per_s = run_workload({HotVariant::kWrite, 300, 8, 2, true}).updates_per_s;

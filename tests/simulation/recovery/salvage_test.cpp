@@ -157,7 +157,7 @@ TEST_P(LostCatalogShard, LeavesNoChunkOfItsLargeItems) {
   EXPECT_TRUE(get_item(client, remaining_name) == value);
 }
 
-// An expected failure: journal/bug-lost-large-item-keeps-chunks.md.
+// An expected failure: journal/bugs/lost-large-item-keeps-chunks.md.
 TEST_P(LostCatalogShard, KnownBugLeavesNoOtherChunkOfAnItemWhoseChunkItHad) {
   Uid upload_id{1, 1};
   while (!is_name_lost(make_chunk_prefix(upload_id) + "0")) {

@@ -201,7 +201,7 @@ TEST(SlowSite, IsNotInferredFromShortBursts) {
   EXPECT_EQ(fixture.count_fault_point("retry.site_suspended"), 0);
 }
 
-// Expected to fail: journal/bug-known-n30-healthy-sites-suspended.md.
+// Expected to fail: journal/bugs/known-n30-healthy-sites-suspended.md.
 TEST(KnownBug, EqualSitesOfAnOverloadedHostAreNotSuspended) {
   RetryFixture fixture(6, 20ms);
   Simulator& simulator = fixture.cluster.get_simulator();
@@ -215,7 +215,7 @@ TEST(KnownBug, EqualSitesOfAnOverloadedHostAreNotSuspended) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspension_count, 0), "suspension_count");
 }
 
-// Expected to fail: journal/bug-known-n27-slow-site-cost.md.
+// Expected to fail: journal/bugs/known-n27-slow-site-cost.md.
 TEST(KnownBug, SlowSiteCostsUnderATenthWithTwoTasksBetweenBarriers) {
   const Submission submission = RetryFixture::make_program("phases", 2, 100);
   RetryFixture baseline(2, 800ms);
@@ -272,7 +272,7 @@ TEST(OverdueTaskKnownBug, OfMinutesIsLegalAndSeldomRepeated) {
   RetryFixture fixture(3, 5min);
   EXPECT_EQ(fixture.run_program(submission), RetryFixture::compute_expected_output(submission));
   EXPECT_LT(fixture.last_run_time, 55min + 5s);  // The output waits for the audit of the last task.
-  // An expected failure: journal/bug-relaxed-speed-limits.md.
+  // An expected failure: journal/bugs/relaxed-speed-limits.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(fixture.last_run_time, 50min + 5s), "last_run_time");
   EXPECT_EQ(fixture.count_fault_point("retry.completed"), 0);
   Duration served_time{};

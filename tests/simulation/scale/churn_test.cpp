@@ -60,7 +60,7 @@ TEST_P(JoinStorm, KnownBugNewcomersAreBusyWithinOneSecond) {
   EXPECT_GT(fixture.measure_utilization(3s), 0.95);
   const std::vector<uint64_t> counts = fixture.list_message_counts();
   EXPECT_LT(counts[counts.size() / 2], 350);  // A forwarded message counts at each hop.
-  // An expected failure: journal/bug-relaxed-speed-limits.md.
+  // An expected failure: journal/bugs/relaxed-speed-limits.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(counts[counts.size() / 2], 250), "250");
   EXPECT_LT(counts.back(), 10 * counts.size());
 }

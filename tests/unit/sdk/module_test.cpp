@@ -85,7 +85,7 @@ TEST_P(SdkArithmeticLevel, SumsThatMayBeReorderedEqualTheBaseline) {
 
 INSTANTIATE_TEST_SUITE_P(, SdkArithmeticLevel, testing::Values(1, 3, 4), testing::PrintToStringParamName());
 
-// Expected to fail: journal/bug-known-n19-irreproducible-tasks.md.
+// Expected to fail: journal/bugs/known-n19-irreproducible-tasks.md.
 TEST(SdkKnownBug, NanBitsEqualTheBaseline) {
   if (get_cpu_level() < 3) {
     GTEST_SKIP() << "the CPU does not support level 3";

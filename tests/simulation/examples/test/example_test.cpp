@@ -23,7 +23,7 @@ TEST(ExamplesKnownBug, AShuffleFetchesFewBucketsTwice) {
   for (uint64_t seed = 2; seed <= 12 && min_efficiency > 0.5; ++seed) {
     min_efficiency = simulate_example({.name = "shuffle", .site_count = 16, .duration_s = 1, .seed = seed}).efficiency;
   }
-  // An expected failure: journal/bug-relaxed-speed-limits.md.
+  // An expected failure: journal/bugs/relaxed-speed-limits.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_efficiency, 0.5), "min_efficiency");
 }
 

@@ -152,7 +152,7 @@ TEST(RestoredCluster, TwoOldDisksOfAShardWaitForARecovery) {
   expect_items(client, "recovered");
 }
 
-// An expected failure: journal/bug-known-n13-latent-disk-damage.md.
+// An expected failure: journal/bugs/known-n13-latent-disk-damage.md.
 TEST(RestoreKnownBug, SnapshotsOfBothRunningReplicasServeNoOldValue) {
   SimulatedCluster cluster({.site_count = kMemberCount});
   ASSERT_TRUE(cluster.wait_until_stable());
@@ -193,7 +193,7 @@ TEST(OldFirstDisk, CopiedStoreBesideEmptyDisksWaitsForARecovery) {
   put_items(client, "new");
 }
 
-// An expected failure: journal/bug-known-n5-erased-cluster.md.
+// An expected failure: journal/bugs/known-n5-erased-cluster.md.
 TEST(RestoreKnownBug, SnapshotOfTheFirstDiskBesideEmptyDisksReportsNoItemAsAbsent) {
   SimulatedCluster cluster({.site_count = kMemberCount});
   restore_members(cluster, {form_cluster(cluster), {}, {}});
@@ -231,7 +231,7 @@ TEST(ClonedDisk, WaitsForItsPausedOriginal) {
   EXPECT_TRUE(cluster.is_running(3));
 }
 
-// An expected failure: journal/bug-known-n45-cloned-directory.md.
+// An expected failure: journal/bugs/known-n45-cloned-directory.md.
 TEST(RestoreKnownBug, FreshCloneLosesNothingAndYieldsToItsPausedOriginal) {
   SimulatedCluster cluster({.site_count = 4});
   ASSERT_TRUE(cluster.wait_until_stable());
@@ -313,7 +313,7 @@ TEST(ForcedRecovery, NewClientPrefersTheRecoveredSitesToAnExcludedQuorum) {
   }
 }
 
-// An expected failure: journal/bug-known-n7-excluded-quorum.md.
+// An expected failure: journal/bugs/known-n7-excluded-quorum.md.
 TEST(RestoreKnownBug, ClientOfOnlyTheExcludedQuorumReadsNoOldValue) {
   SimulatedCluster cluster({.site_count = kMemberCount});
   exclude_quorum(cluster, false);

@@ -51,7 +51,7 @@ TEST(MemberStallKnownBug, ALeaveCostsOneTransferOfTheLeaversTiles) {
   }
   std::ranges::sort(stalls_s);
   EXPECT_LT(stalls_s[stalls_s.size() / 2], 2 * kPartTransferS);
-  // An expected failure: journal/bug-leave-to-one-site-stalls-longer.md.
+  // An expected failure: journal/bugs/leave-to-one-site-stalls-longer.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(stalls_s.back(), 1.25 * kPartTransferS), "kPartTransferS");
 }
 
