@@ -10,8 +10,8 @@ constexpr size_t kMinQueriedBodyBytes = 4096;
 /// Smaller bodies overlap each other well enough.
 constexpr size_t kMinPartedBodyBytes = size_t{8} << 20;
 /// The queries run this far ahead of the uploads, so that their round trips leave the link busy.
-constexpr size_t kMaxQueriedBytes = size_t{8} << 20;
-constexpr size_t kMaxQueryCount = 64;
+constexpr size_t kMaxQueriedBytes = size_t{64} << 20;
+constexpr size_t kMaxQueryCount = 256;
 
 /// Returns nothing if the body or one of its parts is missing. A pin has no visible effect, as in UploadPipeline.
 std::optional<catalog::BodyPinned> await_pin(ReplyFuture reply) {
