@@ -81,8 +81,29 @@ three mechanisms above were built together, so their separate gains are not meas
 In one run with Zipf reads, on a host whose disk was saturated, a second night fetched 0.12 meshes, although the first two programs had fetched 1.02. A leave
 does not wait for the cache's writes, which is the likely cause.
 
+With 200,000 names, the three servers use 66 ms of CPU time for each one-task program, idle time included, against 161 ms in 0.7.0 (one run each).
+
+### The night's submission
+
+Each large input now takes three saved requests instead of one: the query, the body and the reference. The queries first ran only 8 MiB and 64 requests
+ahead of the uploads. On separate machines, the 60 submissions of an eighth of the night then took 26 s, against 13.5 s in 0.7.0, and the largest alone 5.0 s
+against 1.9 s. A query's reply waits for its shard's other saves, so that lookahead allowed 8 MiB for each round of saves. It is now 64 MiB and 256 requests.
+
+| Last submission of a night on six sites, one host with three cores | Three runs |
+|---|---|
+| 0.7.0, alternating with the next row | 3.9, 3.3, 4.1 s |
+| Lookahead of 8 MiB | 4.5, 4.6, 4.6 s |
+| Lookahead of 64 MiB, minutes later and perhaps on a quieter host | 3.3, 3.1, 2.7 s |
+
+The larger lookahead has not been measured on separate machines. If submission is still slower there, answer a missing body without waiting for a save, since
+that reply promises nothing, and send one shard's references in one request.
+
 ## Wrong guesses
 
+- The tree of a referenced body excluded the holders on the site of the input's owner, but downloads skip those on the site of the body. Reaching 400 simulated
+  sites took 3.10 transfers, and 2.12 once the two agreed.
+- A reserve of free space does not make a cache harmless. The catalog could still fill the disk and end the site, so the cache is now emptied when others need
+  the space. Writing a file also copied the whole body to memory that cannot spill, which 64 MiB bodies made visible.
 - A skipped upload also shortened the client's wait for the third copy, which was derived from the upload's duration. It now follows the bytes.
 - Including `data_set.h` in `neap.h` recompiled every module in all its variants, for a header that few need. It is a separate include.
 - A test that destroyed both replicas of a body's shard hung, because one program's record was in the same two sites, and a program that has never had a
@@ -92,4 +113,5 @@ does not wait for the cache's writes, which is the likely cause.
 
 - A server's archive of a program's inputs is on its disk once for each program, and a server that spills keeps a second copy of its bodies.
 - Frames do not go to the sites that have their bodies, and a site serves others only the bodies that a program there still uses.
+- The pins of an upload that arrive after its expiry, in a shard that had none, stay until the next recovery if the client then dies.
 - The use order of files is lost in a restart, after which the oldest file goes first.
