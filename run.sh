@@ -60,7 +60,7 @@ print_known_bug_counts() {
   local cpp_count python_count
   cpp_count=$(ctest --test-dir build -N -R KnownBug | sed -n 's/^Total Tests: //p')
   python_count=$("$python" -m pytest --collect-only -q -k KnownBug | grep -c '::' || true)
-  echo "Expected failures (see Known issues in README.md): $cpp_count C++ and $python_count Python tests"
+  echo "Expected failures (see docs/known-issues.md): $cpp_count C++ and $python_count Python tests"
 }
 
 run_test_suites() {
