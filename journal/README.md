@@ -151,6 +151,8 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 - [Changes to existing tests in 0.8.0](changed-tests-0.8.0.md)
 - [Assumptions about dependencies that did not hold](dependency-assumptions.md)
+- [An independent check of the body store, data sets and stalled disks](check-body-store.md)
+- [An independent check of concurrent verification](check-concurrent-verification.md)
 - [Simulator](simulator.md)
 - [Fault simulation of whole clusters](fault-simulation.md)
 - [Fault points in 100,000 seeds](fault-point-counts.md)

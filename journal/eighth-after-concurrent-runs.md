@@ -58,14 +58,17 @@ These machines needed 1.75 times their limit, and the full night's target is 1.3
 - **I expected fewer bytes, and there are more.** Audits fell by two thirds. But both runs of all 60 forecasts now hold their state until the end, and each is
   checkpointed about every 36 s, which also forces a flush. By subtraction, the flushes that the policy chose fell from about 101 to 24 GB, and checkpoints took that back.
 - **Concurrent runs make the median forecast later**, by 135 s. Time shares let all forecasts end together.
-- **Uploads take twice as long.** The probable cause is the body store's three saved requests for each input. It was found by reading, and is not fixed.
+- **Uploads take twice as long.** The probable cause is the body store's three saved requests for each input. It was found by reading. A longer lookahead removed it on one host ([body-store.md](body-store.md)), and has not run on separate machines.
 - One newcomer committed its first task after 46 s. That was not traced.
 
 ## What stands in the way
 
 The pool is now bound by CPU time: 37% of the cores do something other than the two executions, and only 4 points of that are idle. Workers' excess
 is 13 points ([night-waiting.md](night-waiting.md)), daemons and kernel 12 ([night-bytes.md](night-bytes.md), [active-backups-model.md](active-backups-model.md)), and the hypervisor 7.
-After the drain, 28 sites remain, so each second of overhead before it costs nearly two at the end.
 
 ## Answers
 
+All 60 forecasts of both runs equal a single machine's, the largest included. Six of the machines computed the references afterwards with the new code, the largest
+ones with `--local`, and `bench/check_report.py` compared them. For 0.7.0 it compared only the rasters and `outflow.csv`, since `summary.json` and the report have new fields.
+
+The run without verification was not repeated.
