@@ -84,7 +84,10 @@ bool WithdrawalFilter::confirm_stall() {
     return loop_.get_time() - **sync_time_ >= kMinSyncAge;
   }
   sync_time_ = std::make_shared<std::optional<TimePoint>>();
-  replica_.persist_state([&loop = loop_, sync_time = sync_time_] { *sync_time = loop.get_time(); });
+  replica_.persist_state([&loop = loop_, sync_time = sync_time_, start_time = loop_.get_time()] {
+    // A sync that took about as long as a stall proves nothing. Its start is too old to confirm one.
+    *sync_time = loop.get_time() - start_time <= kMaxSyncAge ? loop.get_time() : start_time;
+  });
   return false;
 }
 

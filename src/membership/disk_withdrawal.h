@@ -5,9 +5,9 @@
 //    that the disks of the other voters work.
 // 2. The leader syncs its own disk, and accepts an announcement that arrives well after that. So a stall that all sites
 //    share, as on one host, moves nothing.
-// 3. The view lists the site as suspect only if may_withdraw() holds. The leader decides that for one site at a time,
-// so
-//    two replicas of a shard never both withdraw.
+// 3. The view lists the site as suspect only if may_withdraw() holds.
+//    The leader decides that for one site at a time, so two replicas
+//    of a shard never both withdraw.
 // 4. The other sites treat it like any suspect site. It keeps each copy until the shard has two others, and still
 //    forwards the requests of its clients.
 // 5. Once a sync completes, it refutes the suspicion.

@@ -123,6 +123,15 @@ TEST_P(StalledDisk, MovesNothingIfAllDisksStall) {
   expect_items("old");
 }
 
+TEST_P(StalledDisk, MovesNothingIfAllDisksAreAsSlow) {
+  for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+    set_sync_latency(index, kDetectionTime);
+    cluster.get_site(index).set_disk_stalled(true);
+  }
+  cluster.run_for(kMinStallTime);
+  EXPECT_TRUE(cluster.get_view().withdrawal_view_numbers->empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Sites, StalledDisk,
                          testing::Values(std::pair(3, 0), std::pair(3, 1), std::pair(3, 2), std::pair(4, 0),
                                          std::pair(5, 0), std::pair(5, 3), std::pair(8, 0), std::pair(8, 7)));
