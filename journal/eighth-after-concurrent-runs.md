@@ -72,3 +72,21 @@ All 60 forecasts of both runs equal a single machine's, the largest included. Si
 ones with `--local`, and `bench/check_report.py` compared them. For 0.7.0 it compared only the rasters and `outflow.csv`, since `summary.json` and the report have new fields.
 
 The run without verification was not repeated.
+
+## One host, alternately
+
+    neap bench night --sites 8 --workers 4 --no-churn --eighth --data-mib 5790 --length 6000 --seed 53 --link-mbit 1000 --link-rtt-ms 2 --verify
+
+**One host** of 32 virtual AMD EPYC cores ran nothing else. The commits alternated, with 0.7.0 first.
+
+| | 0.7.0 | a7087496 |
+|---|---|---|
+| Makespan, s | 113.1, 110.4, 101.0 | 107.7, 102.4, 96.2 |
+| Efficiency, % | 37.2, 37.5, 37.1 | 38.9, 37.4, 41.1 |
+| Daemon CPU, s | 180, 173, 160 | 155, 151, 133 |
+| Sent, GB | 10.4, 10.2, 10.1 | 6.9, 6.8, 6.5 |
+| Idle, core-seconds | 179, 252, 213 | 119, 97, 88 |
+| Taken by the hypervisor, core-seconds | 5.9, 0.7, 0.5 | 1.9, 0.9, 0.8 |
+
+Bytes fell by a third, and daemon time by 13%. **The makespan shows no certain gain:** the ranges overlap, and the host got 11% faster during the runs, which favours the commit that ran second.
+The target for this pool is 42%. All six runs had the same rasters and `outflow.csv`, which were not compared with a single machine's.
