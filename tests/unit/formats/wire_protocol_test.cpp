@@ -22,7 +22,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 7;
+constexpr uint32_t kReleasedVersion = 8;
 
 void add_framing_samples(Samples& samples) {
   add_enumerators<Port>(samples);
