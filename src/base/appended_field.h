@@ -2,7 +2,7 @@
 
 namespace neap {
 
-/// A container field that a later format version has added at the end of a stored message. It is empty if the message
+/// A field that a later format version has added at the end of a stored message. It is empty if the message
 /// ends before it, so it must be followed only by other such fields in every message that an earlier version stored.
 template <class Container>
 class AppendedField {

@@ -127,6 +127,9 @@ class Membership {
   virtual void propose_change(ViewProposal proposal) = 0;
   /// Calls `on_current` once get_view() includes every view that was committed before this call.
   virtual void synchronize_view(Callback on_current) = 0;
+  /// Reports the current estimate of the speed of this site's cores, where 1 is the pool's usual speed. It may be
+  /// called often: SiteProfile::speed_class follows only large changes.
+  virtual void publish_speed(double /*speed*/) {}
 };
 
 }  // namespace neap

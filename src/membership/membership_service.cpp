@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "membership/conflict_guard.h"
 #include "membership/site_departure.h"
+#include "membership/site_profile.h"
 #include "membership/sole_voter_guard.h"
 #include "membership/view_coordinator.h"
 #include "membership/view_disseminator.h"
@@ -70,7 +71,9 @@ class MembershipService::Components final : public Membership {
                  .address = platform.network.get_local_address(),
                  .zone = std::move(options.zone),
                  .is_always_on = options.is_always_on,
-                 .worker_count = options.worker_count},
+                 .worker_count = options.worker_count,
+                 .profile = {.leave_unix_ms = options.leave_unix_ms,
+                             .memory_cap_bytes = platform.get_memory_usage().cap_bytes}},
                 replica_, messenger_, detector_, dialer_, forwarder_),
         departure_(platform, replica_, sender_, messenger_, detector_),
         conflict_guard_(platform, replica_, transport_, sender_, [this] { report_exclusion(); }) {
@@ -87,6 +90,11 @@ class MembershipService::Components final : public Membership {
   void add_view_handler(ViewHandler handler) override { view_handlers_.push_back(std::move(handler)); }
   void propose_change(ViewProposal proposal) override { sender_.propose_change(proposal); }
   void synchronize_view(Callback on_current) override { sender_.synchronize_view(std::move(on_current)); }
+  void publish_speed(double speed) override {
+    SiteProfile profile = sender_.get_profile();
+    profile.speed_class = update_speed_class(profile.speed_class, speed);
+    sender_.announce_profile(profile);
+  }
 
   const View& get_last_known_view() const { return view_; }
   RoutingMessenger& get_messenger() { return messenger_; }
@@ -107,6 +115,12 @@ class MembershipService::Components final : public Membership {
   void set_disk_stalled(bool is_stalled) {
     sender_.set_disk_stalled(is_stalled);
     stalled_leader_guard_.set_disk_stalled(is_stalled);
+  }
+
+  void set_leave_time(int64_t unix_ms) {
+    SiteProfile profile = sender_.get_profile();
+    profile.leave_unix_ms = unix_ms;
+    sender_.announce_profile(profile);
   }
 
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
@@ -447,6 +461,8 @@ void MembershipService::exit_as_offline(Callback on_finished) {
 }
 
 void MembershipService::set_disk_stalled(bool is_stalled) { components_->set_disk_stalled(is_stalled); }
+
+void MembershipService::set_leave_time(int64_t unix_ms) { components_->set_leave_time(unix_ms); }
 
 View MembershipService::build_last_logged_view() const { return components_->build_last_logged_view(); }
 

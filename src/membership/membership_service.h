@@ -28,6 +28,7 @@ struct MembershipOptions {
   std::string zone;
   bool is_always_on = false;
   uint32_t worker_count = 0;
+  int64_t leave_unix_ms = 0;  ///< When the site's schedule ends this process, or 0.
 };
 
 /// Returns whether `storage` belongs to a site already.
@@ -75,6 +76,9 @@ class MembershipService {
   /// A site with a stalled disk has its shards and its vote fail over: see disk_withdrawal.h. Repeat the call while the
   /// stall lasts.
   void set_disk_stalled(bool is_stalled);
+
+  /// Replaces MembershipOptions::leave_unix_ms.
+  void set_leave_time(int64_t unix_ms);
 
   /// Returns what a join or a leave waits for, as a sentence for the operator, or an empty string.
   std::string describe_wait() const;

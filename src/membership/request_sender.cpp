@@ -51,6 +51,13 @@ void RequestSender::announce_state(SiteState state) {
   schedule_send();
 }
 
+void RequestSender::announce_profile(const SiteProfile& profile) {
+  if (std::exchange(announcement_.profile, profile) != profile) {
+    is_announcement_sent_ = false;
+    schedule_send();
+  }
+}
+
 void RequestSender::set_announcement_postponed(bool is_postponed) {
   is_announcement_postponed_ = is_postponed;
   if (!is_postponed) {
@@ -123,6 +130,9 @@ bool RequestSender::needs_announcement() const {
   const SiteInfo* info = view_.find_site(announcement_.process.site);
   if (info == nullptr) {
     return announcement_.state == SiteState::kActive;
+  }
+  if (info->state == SiteState::kActive && info->profile != announcement_.profile) {
+    return true;
   }
   // The leader itself turns a leaving voter into an offline one.
   return info->process != announcement_.process ||

@@ -24,6 +24,8 @@ class RequestSender {
                 const FailureDetector& detector, SeedDialer& dialer, RequestForwarder& forwarder);
 
   void announce_state(SiteState state);
+  const SiteProfile& get_profile() const { return announcement_.profile; }
+  void announce_profile(const SiteProfile& profile);
   /// Sends no further announcement. One that is under way may still take effect.
   void stop_announcements() { is_announcing_ = false; }
   void set_announcement_postponed(bool is_postponed);

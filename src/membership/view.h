@@ -29,6 +29,18 @@ struct ProcessId {
 
 enum class SiteState : uint8_t { kActive, kLeaving, kSuspect, kOffline };
 
+/// What a site announces about itself to guide the placement. It affects only speed. Read it through site_profile.h.
+struct SiteProfile {
+  int64_t leave_unix_ms = 0;      ///< The end of the current period of its schedule, or 0 without a schedule.
+  uint64_t memory_cap_bytes = 0;  ///< Of its daemon, or 0 if there is no cap.
+  int8_t speed_class = 0;         ///< The logarithm of the speed of one core; 0 is the pool's usual speed.
+  /// Round trips to the landmark and to the nearest site. Both are 0 within one office: see latency_monitor.h.
+  uint16_t landmark_round_trip_ms = 0;
+  uint16_t min_round_trip_ms = 0;
+
+  bool operator==(const SiteProfile&) const = default;
+};
+
 struct SiteInfo {
   ProcessId process;
   Address address;
@@ -39,12 +51,30 @@ struct SiteInfo {
   uint64_t join_view_number = 0;   ///< The view that admitted this incarnation; lower means longer-lived.
   uint64_t state_view_number = 0;  ///< The view that last set `state`.
   bool is_replaced = false;        ///< This suspect site is excluded or a new one took its address, so it is dead.
+  /// Set by the leader ahead of a scheduled leave. The site's replicas move away, and it gets no work: see
+  /// evacuation.h.
+  bool is_evacuating = false;
+  SiteProfile profile;
 
   /// Returns whether the process is believed to run.
   bool is_live() const { return state == SiteState::kActive || state == SiteState::kLeaving; }
   std::string_view get_host() const { return std::string_view(address).substr(0, address.rfind(':')); }
   bool operator==(const SiteInfo&) const = default;
 };
+
+/// Disk formats 1 to 8 have no `is_evacuating` and no `profile`, so a flag in the byte of `state` announces them.
+template <class Archive>
+void serialize(Archive& archive, SiteInfo& info) {
+  constexpr uint8_t kProfileFlag = 0x80;
+  const bool has_profile = info.is_evacuating || info.profile != SiteProfile();
+  uint8_t tag = static_cast<uint8_t>(info.state) | (has_profile ? kProfileFlag : 0U);
+  archive(info.process, info.address, tag, info.zone, info.is_always_on, info.worker_count, info.join_view_number,
+          info.state_view_number, info.is_replaced);
+  info.state = static_cast<SiteState>(tag % kProfileFlag);
+  if (tag >= kProfileFlag) {
+    archive(info.is_evacuating, info.profile);
+  }
+}
 
 enum class ShardKind : uint8_t {
   kCatalog,       ///< Durable: names, program records, inputs and results.
@@ -186,6 +216,8 @@ struct View {
   AppendedField<std::vector<HistoryBranch>> branches;
   /// The view in which each site was last made suspect at its own request: see disk_withdrawal.h.
   AppendedField<std::map<SiteId, uint64_t>> withdrawal_view_numbers;
+  /// While sites leave at a high rate, when all that are not always on will have left; else 0: see drain_detector.h.
+  AppendedField<int64_t> drain_end_unix_ms;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

@@ -56,7 +56,10 @@ ViewDelta compute_delta(const View& previous, const View& next) {
           .suspensions = AppendedField(compute_edits(*previous.suspensions, *next.suspensions)),
           .branches = previous.branches == next.branches ? decltype(View::branches)() : next.branches,
           .withdrawal_view_numbers =
-              AppendedField(compute_edits(*previous.withdrawal_view_numbers, *next.withdrawal_view_numbers))};
+              AppendedField(compute_edits(*previous.withdrawal_view_numbers, *next.withdrawal_view_numbers)),
+          .drain_end_unix_ms = AppendedField(previous.drain_end_unix_ms == next.drain_end_unix_ms
+                                                 ? std::nullopt
+                                                 : std::optional(*next.drain_end_unix_ms))};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
@@ -72,6 +75,7 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(*delta.withdrawal_view_numbers, *view.withdrawal_view_numbers, withdrawn_sites);
   view.next_shard_id = delta.next_shard_id;
   view.history_id = delta.history_id;
+  *view.drain_end_unix_ms = delta.drain_end_unix_ms->value_or(*view.drain_end_unix_ms);
   if (!delta.branches->empty()) {
     view.branches = delta.branches;
   }

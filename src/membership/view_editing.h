@@ -10,8 +10,8 @@ namespace neap {
 
 inline constexpr size_t kMaxSiteCount = 4096;
 
-/// Admits the process of `announcement`, or changes its state. Does nothing if the sender's view was too old to show
-/// the entry that this would overwrite, or if a new site would exceed kMaxSiteCount.
+/// Admits the process of `announcement`, or changes its state or profile. Does nothing if the sender's view was too old
+/// to show the entry that this would overwrite, or if a new site would exceed kMaxSiteCount.
 void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t sender_view_number);
 
 /// Marks `process` as suspect if it is live.

@@ -49,7 +49,7 @@ inline bool may_run_tasks(const View& view, SiteId site, const SiteFilter& filte
 
 inline bool is_working_site(const View& view, SiteId id, const SiteFilter& filter = {}) {
   const SiteInfo* site = view.find_site(id);
-  return site != nullptr && site->state == SiteState::kActive && site->worker_count > 0 &&
+  return site != nullptr && site->state == SiteState::kActive && !site->is_evacuating && site->worker_count > 0 &&
          may_run_tasks(view, id, filter);
 }
 

@@ -43,6 +43,7 @@ class Site final : public SiteLifeCycle {
   /// The daemon calls it. A simulation need not, and then has no traffic besides its own.
   void start_usage_reports() { usage_reporter_.emplace(platform_, membership_service_.get_membership(), *engine_); }
   void set_disk_stalled(bool is_stalled);
+  void set_leave_time(int64_t unix_ms) { membership_service_.set_leave_time(unix_ms); }
   const ReplicaManager& get_replica_manager() const { return replica_manager_; }
   size_t get_open_call_count() const { return client_service_.get_open_call_count(); }
 

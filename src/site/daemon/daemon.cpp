@@ -158,7 +158,8 @@ SiteExit run_site(const DaemonOptions& options) {
   platform.trade_offs = options.trade_offs;
   platform.is_under_memory_pressure = [&memory_cap] { return memory_cap.is_under_pressure(); };
   platform.get_memory_usage = [&memory_cap] { return memory_cap.get_usage(); };
-  Site site(platform, *executor, {options.join_addresses, options.zone, options.is_always_on, worker_count},
+  Site site(platform, *executor,
+            {options.join_addresses, options.zone, options.is_always_on, worker_count, options.leave_unix_ms},
             [&loop] { loop.stop_loop(); });
   handle_preemption_ratio = [&platform, &site, peak_ratio = 1.0, peak_time = loop.get_time()](double ratio) mutable {
     // A stall empties the host's cores, and must not restart the protocols that would fill them with overhead.

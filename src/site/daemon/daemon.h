@@ -27,6 +27,7 @@ struct DaemonOptions {
   double result_retention_days = 30;
   std::string zone;
   bool is_always_on = false;
+  int64_t leave_unix_ms = 0;        ///< When the site expects to be stopped, or 0. It guides the placement.
   double link_mbit = 0;             ///< Shapes the site's bandwidth; 0 means no limit.
   double link_rtt_ms = 0;           ///< Emulated round trip of the site's connections.
   std::string log_level = "info";   ///< trace, debug, info, warn, error or off. The log goes to stderr.
@@ -36,6 +37,8 @@ struct DaemonOptions {
 
   std::filesystem::path counter_file;  ///< If set, the site records its counters there (see counter_file.h).
   uint32_t counter_interval_ms = 100;
+  /// If set, it is read every second. A Unix time in seconds in it replaces `leave_unix_ms`.
+  std::filesystem::path leave_time_file;
 
   /// If set, it runs when a leave begins.
   std::function<void(bool is_caused_by_signal)> on_leave;

@@ -77,4 +77,20 @@ absl::Time Schedule::find_next_start(absl::Time time) const {
   return next_start;
 }
 
+absl::Time Schedule::find_next_end(absl::Time time) const {
+  auto periods = list_periods(time);
+  std::ranges::sort(periods);
+  absl::Time next_end = time;
+  for (const auto& [start, end] : periods) {
+    if (start <= next_end) {
+      next_end = std::max(next_end, end);
+    }
+  }
+  // The periods repeat each week, so those that cover a week never end.
+  return entries_.empty() || absl::ToCivilMinute(next_end, time_zone_) >
+                                 absl::ToCivilMinute(time, time_zone_) + int64_t{7} * kMinutesPerDay
+             ? absl::InfiniteFuture()
+             : next_end;
+}
+
 }  // namespace neap

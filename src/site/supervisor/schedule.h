@@ -19,6 +19,8 @@ class Schedule {
   bool contains_time(absl::Time time) const;
   /// Returns the first start of a period after `time`, or absl::InfiniteFuture() if there are no entries.
   absl::Time find_next_start(absl::Time time) const;
+  /// Returns the first time from `time` on that is in no period, or absl::InfiniteFuture() if there is none.
+  absl::Time find_next_end(absl::Time time) const;
 
  private:
   struct Entry {

@@ -222,6 +222,8 @@ class Supervisor {
       options.worker_count = 0;
       options.is_always_on = false;
       options.is_storage_only = true;
+    } else if (const absl::Time end = schedule_.find_next_end(absl::Now()); end != absl::InfiniteFuture()) {
+      options.leave_unix_ms = absl::ToUnixMillis(end);
     }
     return run_child_(options) == SiteExit::kLeft ? EXIT_SUCCESS : kStillMemberExitCode;
   } catch (const std::exception& error) {

@@ -34,6 +34,15 @@ TEST(ScheduleTest, NightsAndWeekendsMerge) {
             "[Thu 17:00, Fri 06:00)[Fri 17:00, Mon 06:00)[Mon 17:00, Tue 06:00)");
 }
 
+TEST(ScheduleTest, NextEndSpansAdjacentPeriods) {
+  const Schedule schedule = make_berlin_schedule({"18:00-07:00", "Sat-Sun"});
+  EXPECT_EQ(schedule.find_next_end(parse_time("2027-01-07 20:00+01:00")), parse_time("2027-01-08 07:00+01:00"));
+  const absl::Time friday_night = parse_time("2027-01-08 20:00+01:00");
+  EXPECT_EQ(schedule.find_next_end(friday_night), parse_time("2027-01-11 07:00+01:00"));
+  EXPECT_EQ(make_berlin_schedule({"Mon-Sun"}).find_next_end(friday_night), absl::InfiniteFuture());
+  EXPECT_EQ(make_berlin_schedule({}).find_next_end(friday_night), absl::InfiniteFuture());
+}
+
 TEST(ScheduleTest, DayRangeWrapsAndSelectsTheStartOfAPeriod) {
   EXPECT_EQ(list_transitions(make_berlin_schedule({"SUN-mon 22:30-6:00"}), "2027-01-07", 7),
             "[Sun 21:30, Mon 05:00)[Mon 21:30, Tue 05:00)");

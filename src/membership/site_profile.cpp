@@ -1,0 +1,57 @@
+#include "membership/site_profile.h"
+
+#include <cmath>
+
+namespace neap {
+namespace {
+
+/// Adjacent classes differ by 26%. Finer ones would follow the noise of the estimate, and each change may move a
+/// backup.
+constexpr double kSpeedClassesPerDoubling = 3;
+/// A speed keeps its class up to this far from the centre, in classes; the boundary is at 0.5.
+constexpr double kMaxSpeedClassDeviation = 0.8;
+constexpr double kMaxSpeedRatio = 1024;
+/// A site that is still active this long after its leave time has a wrong clock, or its schedule was misread.
+constexpr std::chrono::milliseconds kMaxLeaveDelay = std::chrono::minutes(10);
+
+Duration compute_time_until(int64_t end_unix_ms, int64_t now_unix_ms) {
+  constexpr int64_t kMaxTimeMs = std::chrono::duration_cast<std::chrono::milliseconds>(kUnlimitedStay).count();
+  return std::chrono::milliseconds(std::clamp(end_unix_ms, now_unix_ms, now_unix_ms + kMaxTimeMs) - now_unix_ms);
+}
+
+}  // namespace
+
+Duration estimate_remaining_stay(const View& view, SiteId site, int64_t now_unix_ms) {
+  const SiteInfo* info = view.find_site(site);
+  if (info == nullptr || info->state != SiteState::kActive || info->is_evacuating) {
+    return {};
+  }
+  if (const int64_t leave_unix_ms = info->profile.leave_unix_ms;
+      leave_unix_ms != 0 && leave_unix_ms > now_unix_ms - kMaxLeaveDelay.count()) {
+    return compute_time_until(leave_unix_ms, now_unix_ms);
+  }
+  if (*view.drain_end_unix_ms != 0 && !info->is_always_on) {
+    return compute_time_until(*view.drain_end_unix_ms, now_unix_ms) / 2;
+  }
+  return kUnlimitedStay;
+}
+
+double get_published_speed(const SiteInfo& site) {
+  return std::exp2(site.profile.speed_class / kSpeedClassesPerDoubling);
+}
+
+int8_t update_speed_class(int8_t current_class, double speed) {
+  const double exact_class =
+      std::log2(std::clamp(speed, 1 / kMaxSpeedRatio, kMaxSpeedRatio)) * kSpeedClassesPerDoubling;
+  return std::abs(exact_class - current_class) > kMaxSpeedClassDeviation ? static_cast<int8_t>(std::lround(exact_class))
+                                                                         : current_class;
+}
+
+Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second) {
+  const int landmark_difference_ms =
+      std::abs(first.profile.landmark_round_trip_ms - second.profile.landmark_round_trip_ms);
+  return std::chrono::milliseconds(
+      std::max<int>({landmark_difference_ms, first.profile.min_round_trip_ms, second.profile.min_round_trip_ms}));
+}
+
+}  // namespace neap

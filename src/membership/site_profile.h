@@ -1,0 +1,27 @@
+// What the view says about a site's future, its speed and its distance from another site. All of it affects only speed.
+#pragma once
+
+#include "base/duration.h"
+#include "membership/view.h"
+
+namespace neap {
+
+/// The stay of a site that is not expected to leave. Sums and differences of such durations do not overflow.
+inline constexpr Duration kUnlimitedStay = std::chrono::days(365);
+
+/// Returns for how long `site` is expected to remain active, from `now_unix_ms` (EventLoop::get_unix_time_ms()):
+/// - 0 if it is evacuating or not active;
+/// - with a schedule, until its period ends;
+/// - during a drain, and unless it is always on, half the time until View::drain_end_unix_ms;
+/// - otherwise kUnlimitedStay.
+Duration estimate_remaining_stay(const View& view, SiteId site, int64_t now_unix_ms);
+
+/// Returns the speed of one core that a site has published, to within its class. 1 is the pool's usual speed.
+double get_published_speed(const SiteInfo& site);
+/// Returns the class of `speed`, or `current_class` unless `speed` is well outside of it.
+int8_t update_speed_class(int8_t current_class, double speed);
+
+/// Returns a lower bound of the round trip between two sites. It is 0 within one office.
+Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second);
+
+}  // namespace neap
