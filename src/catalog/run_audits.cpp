@@ -16,6 +16,10 @@ constexpr Duration kThirdSiteTimeout = std::chrono::minutes(5);
 
 bool has_third_site(const View& view) { return list_working_sites(view).size() >= 3; }
 
+Dispute make_dispute(const catalog::ReportAudit& report) {
+  return {report.verdict_timeout_ns, {report.arbiter_site, report.arbiter_incarnation}};
+}
+
 }  // namespace
 
 bool RunCoordinator::is_subject_of(const catalog::ReportAudit& report) const {
@@ -27,6 +31,9 @@ bool RunCoordinator::is_subject_of(const catalog::ReportAudit& report) const {
 void RunCoordinator::handle_audit(const catalog::ReportAudit& report) {
   if (record_.state == RunState::kStopping) {
     return;
+  }
+  if (has_active_backups()) {
+    return handle_backup_audit(report);
   }
   const bool has_wrong_origin = report.finding == AuditFinding::kWrongResult && report.origin != kNoSite;
   const auto checkpoint_sites = list_checkpoint_sites();
@@ -42,13 +49,38 @@ void RunCoordinator::handle_audit(const catalog::ReportAudit& report) {
       return has_wrong_origin ? discard_site_results(report.origin, report.description)
                               : discard_results(report.description);
     case AuditFinding::kDisputed:
-      record_.disputes.emplace(report.dispute_id,
-                               Dispute{report.verdict_timeout_ns, {report.arbiter_site, report.arbiter_incarnation}});
+      record_.disputes.emplace(report.dispute_id, make_dispute(report));
       break;
     case AuditFinding::kConfirmed:
       record_.disputes.erase(report.dispute_id);
       break;
   }
+  handle_dispute_change();
+}
+
+void RunCoordinator::handle_backup_audit(const catalog::ReportAudit& report) {
+  if (report.finding == AuditFinding::kImpureModule) {
+    return abort_run({ProgramPhase::kFailed, report.description});
+  }
+  if (report.finding == AuditFinding::kWrongResult && report.origin != kNoSite) {
+    program_.blamed_sites.insert(report.origin);
+  }
+  // A checkpoint has only confirmed results, so a rollback has discarded the disputed ones of earlier attempts.
+  const bool is_current = report.attempt_number == get_attempt().number;
+  if (!is_current || report.finding == AuditFinding::kConfirmed) {
+    record_.disputes.erase(report.dispute_id);
+  } else if (report.finding == AuditFinding::kDisputed) {
+    record_.disputes.emplace(report.dispute_id, make_dispute(report));
+  } else if (report.finding == AuditFinding::kUndecided) {
+    return abandon_active_backups(report.description);
+  } else {
+    services_.platform.reach_fault_point("verification.primary_outvoted");
+    return discard_results(report.description);
+  }
+  handle_dispute_change();
+}
+
+void RunCoordinator::handle_dispute_change() {
   save_record();
   dispute_tracker_.restart_timers();
   if (record_.state == RunState::kConfirming) {
@@ -125,7 +157,7 @@ bool RunCoordinator::is_keeping_checkpoint() const {
 
 void RunCoordinator::discard_results(const std::string& reason) {
   if (!program_.spec.is_durable) {
-    return restart_attempt(reason, ResumePoint::kEntry);
+    return restart_attempt(reason, has_active_backups() ? ResumePoint::kCheckpoint : ResumePoint::kEntry);
   }
   record_.restart_reason = reason;
   abort_run({ProgramPhase::kFailed, reason + kDurableFailureSuffix});
@@ -155,6 +187,9 @@ void RunCoordinator::discard_site_results(SiteId site, const std::string& reason
 }
 
 void RunCoordinator::check_quarantines() {
+  if (has_active_backups()) {
+    return;  // Another site confirms each result of a quarantined one.
+  }
   if (const SiteId site = find_quarantined_site(get_view(), record_.task_sites.sites);
       site != kNoSite && record_.state != RunState::kStopping) {
     discard_site_results(site,

@@ -86,7 +86,8 @@ void RunCoordinator::save_record() {
   host_.save_record();
 }
 
-void RunCoordinator::restart_attempt(const std::string& reason, ResumePoint resume_point) {
+void RunCoordinator::restart_attempt(const std::string& reason, ResumePoint resume_point, std::optional<RunRole> role) {
+  NEAP_ASSERT(!role || resume_point == ResumePoint::kEntry);
   NEAP_ASSERT(!program_.spec.is_durable || record_.state == RunState::kStopping);
   const std::optional<Checkpoint>& checkpoint = checkpointer_.get_state().checkpoint;
   const bool has_erased_output = has_finished() && record_.role == RunRole::kDigest;
@@ -103,10 +104,14 @@ void RunCoordinator::restart_attempt(const std::string& reason, ResumePoint resu
   }
   end_attempt();
   record_.state = RunState::kWaiting;
+  record_.role = role.value_or(record_.role);
   record_.restart_reason.clear();
   ++record_.attempt_count;
   if (is_rollback) {
-    // The checkpoint keeps results of the attempt, so they stay subject to its audits.
+    // The checkpoint keeps results of the attempt, so they stay subject to its audits, unless backups confirmed them.
+    if (has_active_backups()) {
+      record_.disputes.clear();
+    }
     output_.keep_checkpoint_entries(checkpoint->number);
     checkpointer_.count_resumed_attempt();
     progress_ = checkpoint->totals;
@@ -123,6 +128,19 @@ void RunCoordinator::restart_attempt(const std::string& reason, ResumePoint resu
   dispute_tracker_.restart_timers();
   save_record();
   start_attempt();
+}
+
+void RunCoordinator::abandon_active_backups(const std::string& reason) {
+  NEAP_ASSERT(has_active_backups());
+  // The partition is empty, so the run waits until the verifier has assigned the sites.
+  restart_attempt("its backups cannot verify it, so it runs twice: " + reason, ResumePoint::kEntry, RunRole::kOutput);
+  services_.platform.reach_fault_point("verification.backups_abandoned");
+}
+
+void RunCoordinator::set_initial_role(RunRole role) {
+  NEAP_ASSERT(record_.state == RunState::kWaiting && record_.attempt_count == 1);
+  record_.role = role;
+  save_record();
 }
 
 void RunCoordinator::start_attempt() {
@@ -158,6 +176,9 @@ void RunCoordinator::send_entry_frame() {
   AttemptEnvelope envelope{get_attempt(), info, std::vector{entry}};
   if (filter.excludes_sites()) {
     *envelope.site_filter = filter;
+  }
+  if (is_verified_run(get_attempt())) {
+    *envelope.entry_site = get_view().shards.at(shard).primary.site;
   }
   services_.shard.send_message(shard, encode_shard_message(envelope));
   sent_filter_hash_ = filter.compute_hash();
@@ -382,7 +403,7 @@ void RunCoordinator::finish_run() {
   if (has_failed && program_.spec.is_durable) {
     return abort_run(record_.outcome);
   }
-  if (record_.role != RunRole::kUnverified) {
+  if (record_.role == RunRole::kOutput || record_.role == RunRole::kDigest) {
     record_.result = {has_failed ? RunResult::kFailureDigest : output_.compute_digest(), record_.task_sites.sites};
     if (has_failed) {
       // The task sites omit those that have run only a failed task.

@@ -48,6 +48,7 @@ class RunCoordinator final : private CheckpointHost {
                  ProgramCheckpointer& program_checkpointer, const RecordMap& records);
 
   const RunRecord& get_record() const { return record_; }
+  bool has_active_backups() const { return record_.role == RunRole::kActiveBackup; }
   bool has_finished() const override { return record_.state == RunState::kFinished; }
   AttemptId get_attempt() const override;
   /// The totals lag while the attempt runs, and are exact once it has succeeded.
@@ -60,7 +61,12 @@ class RunCoordinator final : private CheckpointHost {
   /// Returns what the run waits for, apart from its shards and sites, or an empty string.
   std::string describe_wait() const;
 
-  void restart_attempt(const std::string& reason, ResumePoint resume_point);
+  /// `role` is that of the next attempt, if it changes.
+  void restart_attempt(const std::string& reason, ResumePoint resume_point, std::optional<RunRole> role = {});
+  /// Restarts a run with active backups from its entry frame, as the output run of a pair.
+  void abandon_active_backups(const std::string& reason);
+  /// Gives the run `role` before its first attempt.
+  void set_initial_role(RunRole role);
   /// Closes the program with `outcome`, which needs no confirmation, once no task can write a named item.
   void abort_run(Outcome outcome);
   void cancel_run();
@@ -114,6 +120,9 @@ class RunCoordinator final : private CheckpointHost {
   /// Returns whether the outcome waits for an audit or its verdict.
   bool awaits_audits() const;
   void handle_halt_state(ShardId shard, HaltState state);
+  void handle_backup_audit(const catalog::ReportAudit& report);
+  /// Saves the disputes after a change, and confirms an outcome that has waited for them.
+  void handle_dispute_change();
   void handle_undecided_verdict(const std::string& description);
   /// Returns whether the next attempt must wait for a third working site. The program fails if none joins in time.
   bool wait_for_third_site();
@@ -121,7 +130,8 @@ class RunCoordinator final : private CheckpointHost {
   std::optional<std::set<SiteId>> list_checkpoint_sites() const;
   /// Returns whether a disputed result may be one that the checkpoint lacks, and that the next one would have.
   bool is_keeping_checkpoint() const;
-  /// Restarts from the entry frame. A durable program first stops its shards.
+  /// Restarts from the entry frame, or from a checkpoint that backups have confirmed. A durable program first stops its
+  /// shards.
   void discard_results(const std::string& reason);
   /// Rolls back if the checkpoint has no result of `site`, and otherwise calls discard_results().
   void discard_site_results(SiteId site, const std::string& reason);

@@ -3,12 +3,16 @@
 #include <fmt/core.h>
 
 #include "base/assert.h"
+#include "parameters/verification.h"
 
 namespace neap {
 namespace {
 
 /// That of a site's second suspension in a row: see retry/site_health.cpp.
 constexpr Duration kRepeatedSuspensionPeriod = std::chrono::seconds(30);
+
+/// A primary, its backup, and a third site that settles their mismatches.
+constexpr size_t kMinActiveBackupSiteCount = 3;
 
 /// Returns whether a site with workers is suspect or suspended, and so may work again soon.
 bool has_interrupted_site(const View& view) {
@@ -61,14 +65,19 @@ RunVerifier::RunVerifier(const CheckpointServices& services, RunHost& host, Prog
 
 void RunVerifier::advance() {
   wait_timer_.cancel();
-  compare_results();
+  if (should_use_active_backups()) {
+    runs_.front().set_initial_role(RunRole::kActiveBackup);
+  }
+  has_active_backups() ? advance_active_run() : compare_results();
   if (program_.state != ProgramState::kRunning) {
     return;
   }
-  const std::vector<SiteId> sites = list_usable_sites();
-  const bool has_new_sites = assign_new_sites(sites);
-  if (supply_starved_run(sites) || has_new_sites) {
-    host_.save_record();
+  if (!has_active_backups()) {
+    const std::vector<SiteId> sites = list_usable_sites();
+    const bool has_new_sites = assign_new_sites(sites);
+    if (supply_starved_run(sites) || has_new_sites) {
+      host_.save_record();
+    }
   }
   if (!wait_timer_.is_pending()) {
     wait_end_time_.reset();
@@ -79,6 +88,27 @@ void RunVerifier::advance() {
     }
     run.update_site_filter();
   }
+}
+
+bool RunVerifier::should_use_active_backups() const {
+  const RunRecord& run = program_.runs.front();
+  const bool is_new = run.role == RunRole::kOutput && run.state == RunState::kWaiting && run.attempt_count == 1 &&
+                      state_.partition.run_indexes.empty() && !state_.partition.has_default;
+  // With ships_each_write, no task is logged.
+  return parameters::use_active_backups != 0 && is_new && !services_.platform.trade_offs.ships_each_write &&
+         list_working_sites(get_view()).size() >= kMinActiveBackupSiteCount;
+}
+
+void RunVerifier::advance_active_run() {
+  RunCoordinator& run = runs_.front();
+  const Outcome& outcome = run.get_record().outcome;
+  if (run.has_finished() && outcome.phase == catalog::ProgramPhase::kSucceeded) {
+    return host_.close_program(outcome, true);
+  }
+  if (!run.has_finished() && (list_working_sites(get_view()).size() != 1 || wait_for_sites())) {
+    return;
+  }
+  run.abandon_active_backups(run.has_finished() ? outcome.error : "only one site works");
 }
 
 std::vector<RunResult> RunVerifier::list_results() const {
@@ -183,7 +213,8 @@ std::vector<SiteId> RunVerifier::list_usable_sites() const {
 }
 
 SiteFilter RunVerifier::get_site_filter(size_t run_index) const {
-  SiteFilter filter = state_.partition.make_filter(run_index);
+  // The partition is empty while the first run has active backups.
+  SiteFilter filter = has_active_backups() && run_index == 0 ? SiteFilter() : state_.partition.make_filter(run_index);
   if (!program_.blamed_sites.empty() || !state_.avoided_sites.empty()) {
     const std::vector<SiteId> usable_sites = list_usable_sites();
     for (const SiteId site : list_working_sites(get_view())) {
@@ -291,6 +322,10 @@ bool RunVerifier::wait_for_sites() {
 }
 
 void RunVerifier::add_counts(ProgramCounts& counts) const {
+  if (has_active_backups()) {
+    counts.verification_run_count = 1;
+    return;
+  }
   const auto& [earlier_count, earlier_time_ns, units_per_run] = state_.earlier_totals;
   const std::set<SiteId>& output_sites = program_.runs.front().task_sites.sites;
   const bool runs_once = state_.is_optional && program_.runs.back().task_sites.sites.empty() && !output_sites.empty() &&
@@ -306,6 +341,9 @@ void RunVerifier::add_counts(ProgramCounts& counts) const {
 }
 
 std::string RunVerifier::describe_wait() const {
+  if (has_active_backups()) {
+    return wait_timer_.is_pending() ? "the program is verified, and waits briefly for a second site with workers" : "";
+  }
   if (wait_timer_.is_pending()) {
     return "the program is verified, and waits briefly for the return of a site that its other run does not use";
   }

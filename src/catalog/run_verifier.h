@@ -12,6 +12,10 @@
 //   Only if its own sites are suspended does the third run replace the other one at once.
 // - If only one site works, the output run has it first. Once one run has finished, the other waits briefly and then
 //   shares the site, provided that an unconfirmed outcome may be published or that the second site is suspended.
+//
+// With parameters::use_active_backups, the first run has all sites instead, and the second waits. Each of its tasks is
+// repeated on another site, so its success is confirmed. Whatever that run cannot confirm is left to the two runs,
+// which then start from the entry frame: a failure, a mismatch that no third site settles, or a pool of one site.
 #pragma once
 
 #include <deque>
@@ -44,6 +48,12 @@ class RunVerifier {
   std::vector<SiteId> list_usable_sites() const;
   /// Returns the unfinished run that has none of `sites`.
   std::optional<size_t> find_starved_run(std::span<const SiteId> sites) const;
+
+  bool has_active_backups() const { return runs_.front().has_active_backups(); }
+  /// Returns whether no run has started yet, and the program and the pool suit active backups.
+  bool should_use_active_backups() const;
+  /// Closes the program, or leaves it to two runs, if its run with active backups has ended or cannot go on.
+  void advance_active_run();
 
   void compare_results();
   void handle_unconfirmed_pair();

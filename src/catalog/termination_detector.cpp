@@ -26,6 +26,7 @@ void TerminationDetector::add_report(ShardId sender, AttemptReport report) {
   for (const auto count : kAttemptCounts) {
     totals_.*count += report.totals.*count - previous.totals.*count;
   }
+  totals_.balance += report.totals.balance - previous.totals.balance;
   totals_.has_read_named_item |= report.totals.has_read_named_item;
   previous = std::move(report);
 }

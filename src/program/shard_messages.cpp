@@ -11,6 +11,7 @@ void ShardCounts::add_counts(const ShardCounts& other) {
     totals.*count += other.totals.*count;
   }
   totals.has_read_named_item |= other.totals.has_read_named_item;
+  totals.balance += other.totals.balance;
 }
 
 std::optional<CutId> peek_envelope_cut(const Message& message) {

@@ -88,6 +88,8 @@ struct AttemptEnvelope {
   AttemptMessage message;
   AppendedField<std::optional<SiteFilter>> site_filter;                ///< With `info`, if the attempt has one.
   AppendedField<std::optional<CheckpointContext>> checkpoint_context;  ///< With `info`, after the first cut.
+  /// With `info`, in a verified run: the site to which the entry frame was sent.
+  AppendedField<SiteId> entry_site;
 };
 
 /// The stub (see shard.h) of an encoded AttemptEnvelope.
@@ -102,7 +104,24 @@ struct AttemptTotals {
   uint64_t completed_units = 0;
   uint64_t total_units = 0;
   bool has_read_named_item = false;
+  uint64_t balance = 0;  ///< See dataflow_checksum.h. It is 0 unless the attempt has active backups.
 };
+
+/// Omits a `balance` of 0, so that the records of disk format 8, in which this type is nested, keep their encoding.
+template <class Archive>
+void serialize(Archive& archive, AttemptTotals& totals) {
+  constexpr unsigned kNamedItemFlag = 1;
+  constexpr unsigned kBalanceFlag = 2;
+  auto flags = static_cast<uint8_t>((totals.has_read_named_item ? kNamedItemFlag : 0) |
+                                    (totals.balance != 0 ? kBalanceFlag : 0));
+  archive(totals.task_count, totals.run_time_ns, totals.completed_units, totals.total_units, flags);
+  if constexpr (requires { archive.get_remaining_bytes(); }) {
+    totals.has_read_named_item = (flags & kNamedItemFlag) != 0;
+  }
+  if ((flags & kBalanceFlag) != 0) {
+    archive(totals.balance);
+  }
+}
 
 inline constexpr std::array kAttemptCounts{&AttemptTotals::task_count, &AttemptTotals::run_time_ns,
                                            &AttemptTotals::completed_units, &AttemptTotals::total_units};
@@ -139,6 +158,8 @@ struct AttemptReport {
   AppendedField<std::set<SiteId>> task_sites;  ///< Those that have committed tasks in the shard.
   AppendedField<uint64_t> site_filter_hash;
   AppendedField<HaltState> halt_state;
+  /// In the answer to a probe, from a shard with no frames: the sum of the checksums of the items that it holds.
+  AppendedField<uint64_t> item_balance;
 };
 
 struct AttemptOutput {

@@ -3,6 +3,7 @@
 #include "faults/random_source.h"
 #include "parameters/membership.h"
 #include "parameters/table.h"
+#include "parameters/verification.h"
 
 namespace neap::faults {
 namespace {
@@ -25,6 +26,7 @@ RandomParameters::RandomParameters(uint64_t seed) {
                  parameter.variable);
     }
   }
+  parameters::use_active_backups = 0;  // It has seed ranges of its own.
   parameters::max_small_pool_site_count = RandomSource(seed).draw_value({1, 1, 3, 64});
 }
 
