@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/injected_defect.h"
 #include "memory/record_key.h"
+#include "program/dataflow_checksum.h"
 
 namespace neap {
 namespace {
@@ -16,6 +17,14 @@ constexpr uint32_t kMaxAttemptCount = 100;
 static_assert(kMaxAttemptCount <= 1U << kTagAttemptBitCount);
 constexpr float kShareTolerance = 0.1F;
 constexpr size_t kMaxDeadlockDetailCount = 4;
+
+ReadyFrame make_entry_frame(const catalog::ProgramSpec& spec) {
+  std::string arguments;
+  for (const std::string& argument : spec.arguments) {
+    arguments.append(argument).push_back('\0');
+  }
+  return {{kEntryFrameId, {abi::kEntryMicrothread, 0, Buffer::copy_from(arguments)}, 1}};
+}
 
 ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind, const SiteFilter& filter) {
   std::vector<ShardId> shards = list_working_shards(view, kind, filter);
@@ -145,6 +154,9 @@ void RunCoordinator::set_initial_role(RunRole role) {
 
 void RunCoordinator::start_attempt() {
   NEAP_ASSERT(record_.state == RunState::kWaiting);
+  if (host_.is_queued()) {
+    return;
+  }
   if (checkpointer_.get_state().checkpoint || checkpointer_.is_relocation_due()) {
     record_.participants = checkpointer_.start_loading();
   } else if (!wait_for_third_site()) {
@@ -166,19 +178,11 @@ void RunCoordinator::send_entry_frame() {
   if (shard == kNoShard) {
     return;
   }
-  std::string arguments;
-  for (const std::string& argument : spec.arguments) {
-    arguments.append(argument).push_back('\0');
-  }
-  const ReadyFrame entry{{kEntryFrameId, {abi::kEntryMicrothread, 0, Buffer::copy_from(arguments)}, 1}};
   const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
                          choose_directory(services_.platform, get_view(), kind, filter)};
-  AttemptEnvelope envelope{get_attempt(), info, std::vector{entry}};
+  AttemptEnvelope envelope{get_attempt(), info, std::vector{make_entry_frame(spec)}};
   if (filter.excludes_sites()) {
     *envelope.site_filter = filter;
-  }
-  if (is_verified_run(get_attempt())) {
-    *envelope.entry_site = get_view().shards.at(shard).primary.site;
   }
   services_.shard.send_message(shard, encode_shard_message(envelope));
   sent_filter_hash_ = filter.compute_hash();
@@ -212,7 +216,7 @@ void RunCoordinator::end_run() {
 }
 
 void RunCoordinator::reset_detector() {
-  detector_ = TerminationDetector(checkpointer_.get_state().attempt.base_counts);
+  detector_ = TerminationDetector(checkpointer_.get_state().attempt.base_counts, has_active_backups());
   for (const ShardId shard : record_.participants) {
     detector_.add_participant(shard);
   }
@@ -327,6 +331,10 @@ void RunCoordinator::handle_report(ShardId sender, AttemptReport report) {
   if (detector_.is_terminated()) {
     progress_ = detector_.get_totals();  // Earlier totals may count tasks that a failover has undone.
     std::string error = describe_deadlock();
+    if (error.empty() && has_active_backups() && compute_balance() != 0 && !NEAP_HAS_DEFECT("unchecked_balance")) {
+      error = "the tasks did not get exactly the tokens, items and sums that they produced, so a daemon has erred";
+      services_.platform.reach_fault_point("verification.unbalanced");
+    }
     const ProgramPhase phase = error.empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed;
     propose_outcome({phase, std::move(error)});
   } else if (detector_.is_probe_due()) {
@@ -364,6 +372,18 @@ std::string RunCoordinator::describe_deadlock() const {
   return frame_count == 0
              ? ""
              : fmt::format("deadlock: {} frames can never fire: {}", frame_count, fmt::join(details, "; "));
+}
+
+uint64_t RunCoordinator::compute_balance() const {
+  const FrameHeader entry = make_entry_frame(program_.spec).header;
+  uint64_t balance = compute_frame_checksum(entry.id, entry.spec, entry.initial_depth) + detector_.get_totals().balance;
+  for (const auto& [shard, report] : detector_.get_reports()) {
+    balance -= *report.item_balance;
+  }
+  for (const AttemptOutput& stored : output_.list_checkpoint_entries(UINT64_MAX)) {
+    balance -= compute_output_checksum(stored.frame, stored.depth, stored.call_index, stored.output);
+  }
+  return balance;
 }
 
 void RunCoordinator::propose_outcome(Outcome outcome) {

@@ -33,6 +33,7 @@ class RunHost {
 
   virtual void save_record() = 0;
   virtual SiteFilter get_site_filter(size_t run_index) const = 0;
+  virtual bool is_queued() const { return false; }
   virtual void record_progress() = 0;
   virtual void record_restart(const std::string& detail) = 0;
   /// A run has reached kFinished with an outcome that it has computed, or a timeout has made it withdraw that.
@@ -53,6 +54,7 @@ class RunCoordinator final : private CheckpointHost {
   AttemptId get_attempt() const override;
   /// The totals lag while the attempt runs, and are exact once it has succeeded.
   const AttemptTotals& get_totals() const { return record_.state < RunState::kConfirming ? progress_ : record_.totals; }
+  const TerminationDetector& get_detector() const { return detector_; }
   ProgramOutput& get_output() { return output_; }
   /// Returns the outputs that a manifest with `checkpoint` includes.
   std::vector<AttemptOutput> list_manifest_outputs(const std::optional<Checkpoint>& checkpoint) const;
@@ -109,6 +111,8 @@ class RunCoordinator final : private CheckpointHost {
   void freeze_totals();
   uint64_t generate_probe_id() { return services_.platform.loop.generate_random() | 1U; }
   std::string describe_deadlock() const;
+  /// Returns the balance of the terminated attempt; see program/dataflow_checksum.h.
+  uint64_t compute_balance() const;
   void propose_outcome(Outcome outcome);
   void confirm_outcome();
   void finish_run();

@@ -28,6 +28,7 @@ void TerminationDetector::add_report(ShardId sender, AttemptReport report) {
   }
   totals_.balance += report.totals.balance - previous.totals.balance;
   totals_.has_read_named_item |= report.totals.has_read_named_item;
+  report.item_balance = report.probe_id == 0 ? previous.item_balance : report.item_balance;
   previous = std::move(report);
 }
 
@@ -43,7 +44,7 @@ bool TerminationDetector::is_terminated() const {
   // that names an outstanding audit, which the probe makes urgent.
   const bool is_alone =
       reports_.size() == 1 && reports_.begin()->second.frame_count == 0 && reports_.begin()->second.details.empty();
-  return is_balanced() && (is_alone || (probe_id_ != 0 && answer_count_ == reports_.size()));
+  return is_balanced() && ((is_alone && !always_probes_) || (probe_id_ != 0 && answer_count_ == reports_.size()));
 }
 
 }  // namespace neap

@@ -16,9 +16,12 @@ namespace neap {
 
 class TerminationDetector {
  public:
-  /// `base_counts` are those that no participant reports.
-  explicit TerminationDetector(const ShardCounts& base_counts = {})
-      : totals_(base_counts.totals), in_flight_count_(base_counts.count_messages_in_flight()) {}
+  /// `base_counts` are those that no participant reports. With `always_probes`, the reports of a terminated attempt
+  /// have their `item_balance`.
+  explicit TerminationDetector(const ShardCounts& base_counts = {}, bool always_probes = false)
+      : totals_(base_counts.totals),
+        in_flight_count_(base_counts.count_messages_in_flight()),
+        always_probes_(always_probes) {}
 
   /// Returns whether `shard` is new. It counts as active until it reports.
   bool add_participant(ShardId shard);
@@ -42,6 +45,7 @@ class TerminationDetector {
   size_t active_count_ = 0;
   double core_share_ = 0;
   uint64_t in_flight_count_;
+  bool always_probes_;
   uint64_t probe_id_ = 0;
   size_t answer_count_ = 0;
 };

@@ -94,6 +94,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   if ((has_names && peers_without_names_.erase(receiver) > 0) || is_new_peer) {
     envelope.info = state_.info;
     envelope.site_filter = state_.site_filter;
+    envelope.entry_site = state_.entry_site;
   }
   if (!has_names) {
     peers_without_names_.insert(receiver);
@@ -114,6 +115,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
 void AttemptLink::count_received(const AttemptEnvelope& envelope) {
   if (envelope.info && state_.info.microthread_names.empty()) {
     state_.info = *envelope.info;
+    state_.entry_site = envelope.entry_site;
     set_site_filter(*envelope.site_filter);
     if (const std::optional<CheckpointContext>& context = *envelope.checkpoint_context) {
       state_.checkpoint_context->successors = context->successors;
@@ -122,6 +124,11 @@ void AttemptLink::count_received(const AttemptEnvelope& envelope) {
   }
   ++counts_.received_count;
   is_exposed_ = true;
+  mark_counts_changed();
+}
+
+void AttemptLink::add_to_balance(uint64_t checksum) {
+  counts_.totals.balance += checksum;
   mark_counts_changed();
 }
 
@@ -138,6 +145,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
   }
   if (!result.microthread_names.empty()) {
     state_.info.microthread_names = std::move(result.microthread_names);
+    *state_.entry_site = membership_.get_local_process().site;
     is_state_changed_ = true;
   }
   for (size_t index = 0; index < result.outputs.size(); ++index) {

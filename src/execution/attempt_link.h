@@ -41,6 +41,8 @@ class AttemptLink {
   const std::set<ShardId>& get_peers() const { return state_.peers; }
   /// Returns whether it is certain that no task that has committed in this shard has changed a named item.
   bool is_restartable() const { return *state_.is_restartable; }
+  /// Returns the site that has committed the entry task, or kNoSite.
+  SiteId get_entry_site() const { return state_.entry_site->value_or(kNoSite); }
   Platform& get_platform() { return platform_; }
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
@@ -74,6 +76,8 @@ class AttemptLink {
   void add_task_site(SiteId site) { is_state_changed_ |= state_.task_sites->insert(site).second; }
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
+  /// See dataflow_ledger.h.
+  void add_to_balance(uint64_t checksum);
   void send_name_registration(std::string name);
 
   /// Fails the program. The shard runs no more of its frames.
@@ -112,6 +116,7 @@ class AttemptLink {
     AppendedField<CheckpointContext> checkpoint_context;
     AppendedField<float> peak_core_share;
     AppendedField<bool> is_restartable;
+    AppendedField<std::optional<SiteId>> entry_site;
   };
 
   using Counts = ShardCounts;

@@ -142,6 +142,7 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
   if (report.probe_id != 0) {
     execution_->runner.describe_runs(report.details);
     graph.describe_waiting_frames(report.details);
+    *report.item_balance = report.frame_count == 0 ? graph.get_ledger().compute_item_balance(graph.get_items()) : 0;
   }
   if (report.frame_count == 0) {
     execution_->required_audits.describe_audits(report.details);

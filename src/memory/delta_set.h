@@ -25,6 +25,12 @@ class DeltaSet {
   Buffer apply_to(const Buffer& body, AccessMode mode) const;
   bool empty() const { return ranges_.segments.empty() && runs_.empty(); }
   size_t get_range_count() const { return ranges_.segments.size(); }
+  /// Visits the accumulated operands, which are padded with the identity element, and their offsets.
+  void visit_operands(const std::invocable<uint32_t, const Buffer&> auto& visitor) const {
+    for (const auto& [offset, run] : runs_) {
+      visitor(offset, run.data);
+    }
+  }
 
   /// Encodes only the bytes that no later write has superseded, so they total at most the item's size.
   void save(Encoder& encoder) const;

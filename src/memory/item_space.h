@@ -62,6 +62,7 @@ class ItemSpace {
   bool is_owned(const ItemId& id) { return entries_.is_owned(id); }
   Item& create_item(const ItemId& id) { return entries_.create_item(id); }
   size_t get_item_count() const { return entries_.size(); }
+  void visit_items(const std::invocable<const Item&> auto& visitor) const { entries_.visit_items(visitor); }
   void collect_changes(std::vector<Mutation>& mutations) { entries_.collect_changes(mutations); }
 
   bool try_permission(Item& item, Permission permission, ByteRange range = {}) {

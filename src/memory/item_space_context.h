@@ -52,6 +52,10 @@ class ItemSpaceHost {
   virtual void handle_absent_element(const ItemId& /*element*/) {}
   /// Returns, once, what ItemReclaimer::release_element() returned for `element`.
   virtual std::optional<AbsentElement> restore_element(const ItemId& /*element*/) { return std::nullopt; }
+  /// The owner has set or freed the value of `item`. The host may replace the low word of the new version.
+  virtual void handle_value_change(Item& /*item*/, const std::optional<Buffer>& /*previous_body*/) {}
+  /// The owner is about to set the value of `item` to `merged_body`, which includes its deltas.
+  virtual void handle_merge(const Item& /*item*/, const Buffer& /*merged_body*/, AccessMode /*mode*/) {}
   /// The scheduled items have been served, and no Item reference is in use.
   virtual void handle_service_end() {}
   /// Deltas from different shards conflict.

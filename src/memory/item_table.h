@@ -30,6 +30,11 @@ class ItemTable {
   bool has_item(const std::predicate<const Item&> auto& predicate) const {
     return std::ranges::any_of(items_, [&predicate](const auto& entry) { return predicate(entry.second); });
   }
+  void visit_items(const std::invocable<const Item&> auto& visitor) const {
+    for (const auto& [id, item] : items_) {
+      visitor(item);
+    }
+  }
   /// These three take no time for the other named items, of which a catalog shard may have very many.
   const std::set<ItemId>& get_input_ids() const { return input_ids_; }
   /// Returns the named items that have depth marks, and perhaps a few others.

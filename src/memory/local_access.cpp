@@ -64,7 +64,9 @@ void LocalAccess::switch_permission(Item& item, Permission permission) {
   item.body_handle.reset();
   entries_.mark_changed(item, ItemTable::kState);
   if (previous && !item.deltas.empty()) {
-    set_value(item, std::exchange(item.deltas, {}).apply_to(item.body, *previous));
+    Buffer merged_body = std::exchange(item.deltas, {}).apply_to(item.body, *previous);
+    context_.host.handle_merge(item, merged_body, *previous);
+    set_value(item, std::move(merged_body));
     entries_.mark_changed(item, ItemTable::kDeltas);
   }
 }
@@ -239,10 +241,12 @@ void LocalAccess::set_value(Item& item, std::optional<Buffer> body, bool is_mani
   if (exists && !item.state.value.exists) {
     prefetch_next_elements(item.id);
   }
+  const auto previous_body = item.state.value.exists ? std::optional(std::move(item.body)) : std::nullopt;
   item.body = std::move(body).value_or(Buffer());
   item.state.value = {
       {loop.generate_random(), loop.generate_random()}, static_cast<uint32_t>(item.body.size()), exists};
   item.state.value.is_manifest = is_manifest;
+  context_.host.handle_value_change(item, previous_body);
   item.digest_computation.reset();
   if (!NEAP_HAS_DEFECT("stale_body_identity") || !exists) {
     item.identity.reset();

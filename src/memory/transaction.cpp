@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/injected_defect.h"
+#include "memory/value_checksum.h"
 
 namespace neap {
 namespace {
@@ -364,6 +365,10 @@ bool Transaction::observe_item(Item& item, const abi::Access& access) {
     return false;
   }
   snapshots_.push_back(LocalAccess::make_snapshot(item, access));
+  if (memory_.has_item_checksums && is_whole_snapshot(snapshots_.back())) {
+    snapshot_checksum_ +=
+        is_shared_item(item.id) ? compute_item_checksum(item.id, item.body) : item.state.value.version.low;
+  }
   if (is_write(access.mode)) {
     seen_versions_.try_emplace(access.item, get_version(item));
   } else if (phase_ == Phase::kUndeclared && has_concurrent_view() && needs_marks(item.id)) {
@@ -446,6 +451,7 @@ void Transaction::handle_wait_timeout() {
   must_repeat_steps_ = next_step_ > 0;
   if (phase_ == Phase::kDeclared) {
     snapshots_.clear();
+    snapshot_checksum_ = 0;
     seen_versions_.clear();
     observed_versions_.clear();
   }

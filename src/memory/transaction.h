@@ -21,6 +21,8 @@ struct ProgramMemory {
   bool is_durable = false;
   const std::vector<std::string>& microthread_names;
   uint64_t program_tag = make_program_tag(program, 1);
+  /// The low word of a private item's version is its compute_item_checksum().
+  bool has_item_checksums = false;
 };
 
 /// Returns the snapshots that Transaction::acquire_declared() would find for `accesses`, or nullopt unless all of those
@@ -87,6 +89,9 @@ class Transaction : private ItemWaiter {
   /// Returns whether the task has seen a concurrent value, so that another run might make other accesses.
   bool has_concurrent_view() const { return !observed_versions_.empty(); }
   bool has_read_named_item() const { return has_read_named_item_; }
+  /// With ProgramMemory::has_item_checksums: returns the sum of the checksums that the whole bodies of the snapshots
+  /// should have.
+  uint64_t get_snapshot_checksum() const { return snapshot_checksum_; }
 
   /// After kStale: returns the history for the frame's next run.
   ConflictHistory take_history();
@@ -174,6 +179,7 @@ class Transaction : private ItemWaiter {
   absl::flat_hash_set<ItemId> required_ids_;  ///< Of the kAwait accesses.
   std::vector<Item*> prefetched_items_;       ///< Of the later steps of this phase.
   std::vector<ItemSnapshot> snapshots_;
+  uint64_t snapshot_checksum_ = 0;
   std::vector<DeferredRead> deferred_reads_;
   SnapshotBodies snapshot_bodies_;
   absl::flat_hash_map<ItemId, Uid> seen_versions_;  ///< Of the items acquired for writing.

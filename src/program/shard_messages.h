@@ -88,8 +88,8 @@ struct AttemptEnvelope {
   AttemptMessage message;
   AppendedField<std::optional<SiteFilter>> site_filter;                ///< With `info`, if the attempt has one.
   AppendedField<std::optional<CheckpointContext>> checkpoint_context;  ///< With `info`, after the first cut.
-  /// With `info`, in a verified run: the site to which the entry frame was sent.
-  AppendedField<SiteId> entry_site;
+  /// With the microthread names in `info`: the site that has committed the entry task.
+  AppendedField<std::optional<SiteId>> entry_site;
 };
 
 /// The stub (see shard.h) of an encoded AttemptEnvelope.
@@ -158,8 +158,10 @@ struct AttemptReport {
   AppendedField<std::set<SiteId>> task_sites;  ///< Those that have committed tasks in the shard.
   AppendedField<uint64_t> site_filter_hash;
   AppendedField<HaltState> halt_state;
-  /// In the answer to a probe, from a shard with no frames: the sum of the checksums of the items that it holds.
+  /// In the answer to a probe, from a shard with no frames: the checksums of the items, operands and grants that it
+  /// holds.
   AppendedField<uint64_t> item_balance;
+  AppendedField<bool> has_backlog;  ///< Ready frames wait for a worker.
 };
 
 struct AttemptOutput {

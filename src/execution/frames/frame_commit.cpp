@@ -197,6 +197,13 @@ void FrameRunner::commit_run(Run& run) {
   if (auto error = dispatcher_.get_executor().check_commit(run.result)) {
     link_.fail_program(std::move(*error));
   }
+  if (DataflowLedger& ledger = graph_.get_ledger(); ledger.is_enabled() && run.frame.header.kind != FrameKind::kFree) {
+    ledger.record_snapshots(run.transaction.get_snapshot_checksum(), run.declared_items, run.requested_items);
+    ledger.record_changes(run.remote_frees.empty() ? run.result.writes : run.original_writes, run.result.deltas);
+    if (!dispatcher_.get_executor().is_auditable(memory_.program)) {
+      link_.fail_program("it runs commands, or its module was built with the SDK of 0.1.0");
+    }
+  }
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }
@@ -206,6 +213,7 @@ void FrameRunner::commit_run(Run& run) {
   if (run.is_fused) {
     return_followers(run, run.result.fusion.sibling_count);
     for (Frame* sibling : std::exchange(run.followers, {})) {
+      graph_.get_ledger().record_frame(*sibling, {});
       graph_.erase_frame(*sibling);
     }
     link_.get_platform().reach_fault_point("fusion.committed");
@@ -254,6 +262,7 @@ void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
 
 void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (frame.header.kind != FrameKind::kFree) {
+    graph_.get_ledger().record_frame(frame, result);
     link_.record_result(frame, result, has_read_named_item);
     dispatcher_.count_commits(std::max(result.fusion.call_count, 1U));
   }

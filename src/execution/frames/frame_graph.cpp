@@ -134,6 +134,7 @@ void FrameGraph::handle_item_message(ShardId sender, ItemMessage message) {
       platform_.reach_fault_point("attempt.producer_paused");
     }
   }
+  ledger_.record_item_message(message, items_);
   items_.handle_message(sender, std::move(message));
 }
 

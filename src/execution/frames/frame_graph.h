@@ -5,6 +5,7 @@
 #include "execution/attempt_link.h"
 #include "execution/frames/anchor_placement.h"
 #include "execution/frames/anchor_table.h"
+#include "execution/frames/dataflow_ledger.h"
 #include "execution/frames/element_reclaimer.h"
 #include "execution/frames/frame_table.h"
 #include "execution/frames/item_affinity.h"
@@ -72,6 +73,7 @@ class FrameGraph : private ItemSpaceHost {
   }
 
   ItemSpace& get_items() { return items_; }
+  DataflowLedger& get_ledger() { return ledger_; }
   ReadyQueue& get_ready_queue() { return ready_queue_; }
   TokenPreviews& get_previews() { return previews_; }
   Frame* find_frame(const FrameId& id) { return frames_.find_frame(id); }
@@ -112,6 +114,12 @@ class FrameGraph : private ItemSpaceHost {
   std::optional<AbsentElement> restore_element(const ItemId& element) override {
     return reclaimer_.restore_element(element);
   }
+  void handle_value_change(Item& item, const std::optional<Buffer>& previous_body) override {
+    ledger_.record_value_change(item, previous_body);
+  }
+  void handle_merge(const Item& item, const Buffer& merged_body, AccessMode mode) override {
+    ledger_.record_merge(item, merged_body, mode);
+  }
   void handle_service_end() override { reclaimer_.reclaim_candidates(); }
   void handle_race(const ItemId& item, const Race& race) override;
   void handle_delta_overflow(const ItemId& item) override;
@@ -136,6 +144,7 @@ class FrameGraph : private ItemSpaceHost {
   Platform& platform_;
   AttemptLink& link_;
   std::function<void()> on_ready_;
+  DataflowLedger ledger_{link_};
   FrameTable frames_;
   AnchorTable anchors_;
   ReadyQueue ready_queue_{platform_.limits->max_backlog_frame_count};

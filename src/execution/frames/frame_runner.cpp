@@ -59,6 +59,7 @@ FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGra
   if (memory_.is_durable) {
     memory_.program_tag = make_program_tag(memory_.program, link.get_id().number);
   }
+  memory_.has_item_checksums = graph.get_ledger().is_enabled();
   dispatcher_.add_runner(*this);
 }
 
@@ -195,6 +196,7 @@ bool FrameRunner::expand_bundle(Frame& bundle) {
     repair_value(link_, "the arguments of spawned frames");
   } else if (std::optional<std::vector<NewFrame>> frames = unbundle_frames(bundle.header.spec)) {
     TaskResult result{.frames = *std::move(frames)};
+    graph_.get_ledger().record_bundle(bundle);
     graph_.complete_frame(bundle, result);
     link_.get_platform().reach_fault_point("bundle.expanded");
     return true;

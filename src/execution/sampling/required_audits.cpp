@@ -99,15 +99,10 @@ bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, cons
   if (!is_enabled()) {
     return false;
   }
-  // The entry task's audit is in another shard if the site is the primary of several. After a failover no shard of the
-  // site may know of it, so the only site of a run always counts.
-  const auto is_entry_site = [&] {
-    return microthread == abi::kEntryMicrothread || audited_effects_.contains({origin, abi::kEntryMicrothread}) ||
-           admits_only_site(link_.get_site_filter(), origin) ||
-           (origin == sender_.get_local_site() &&
-            sender_.find_run_time(link_.get_id(), abi::kEntryMicrothread) > Duration());
-  };
-  if (is_verified_run(link_.get_id()) && !is_entry_site()) {
+  // The only site of a run counts too, since it takes over from an entry site that has crashed.
+  const bool is_entry_site = microthread == abi::kEntryMicrothread || origin == link_.get_entry_site() ||
+                             admits_only_site(link_.get_site_filter(), origin);
+  if (is_verified_run(link_.get_id()) && !is_entry_site) {
     return false;
   }
   const auto audited = audited_effects_.find({origin, microthread});
