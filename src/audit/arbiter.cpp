@@ -100,7 +100,7 @@ void Arbiter::handle_request(SiteId sender, const RepeatRequest& request) {
         context_.sender.send_message(sender, *std::exchange(*reply, std::nullopt));
       }
     };
-    Repetition repetition{program, request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result};
+    AuditRun repetition{program, request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result};
     repetition.is_obsolete = [reply] { return !*reply; };
     context_.executor.add_repetition(std::move(repetition));
   }

@@ -219,7 +219,7 @@ void Auditor::advance_audits() {
 }
 
 void Auditor::start_audit(const Audit& audit) {
-  Repetition repetition{
+  AuditRun repetition{
       .program = audit.request.attempt.program, .task = audit.request.task, .required_id = audit.request.required_id};
   repetition.on_result = [this, audit](std::optional<uint64_t> digest, TaskResult result) {
     digest ? compare_result(audit, *digest, result) : send_reply(audit, /*is_compared=*/false);

@@ -51,7 +51,7 @@ bool RepeatingExecutor::may_begin_run(const ProgramUid& program, uint64_t run_ti
   });
 }
 
-void RepeatingExecutor::add_repetition(Repetition repetition) {
+void RepeatingExecutor::add_repetition(AuditRun repetition) {
   queue_.push_back(std::move(repetition));
   begin_queued_runs();
 }
@@ -79,14 +79,13 @@ void RepeatingExecutor::visit_runs(absl::FunctionRef<void(Run&)> visitor) {
 }
 
 void RepeatingExecutor::begin_queued_runs() {
-  std::erase_if(queue_,
-                [](const Repetition& repetition) { return repetition.is_obsolete && repetition.is_obsolete(); });
-  const auto may_begin = [this](const Repetition& repetition) {
+  std::erase_if(queue_, [](const AuditRun& repetition) { return repetition.is_obsolete && repetition.is_obsolete(); });
+  const auto may_begin = [this](const AuditRun& repetition) {
     return may_begin_run(repetition.program, repetition.task.run_time_ns, repetition.is_awaited());
   };
   for (auto next = std::ranges::find_if(queue_, may_begin); next != queue_.end();
        next = std::ranges::find_if(queue_, may_begin)) {
-    Repetition repetition = std::move(*next);
+    AuditRun repetition = std::move(*next);
     queue_.erase(next);
     begin_run(std::move(repetition));
   }
@@ -95,7 +94,7 @@ void RepeatingExecutor::begin_queued_runs() {
   }
 }
 
-void RepeatingExecutor::begin_run(Repetition repetition) {
+void RepeatingExecutor::begin_run(AuditRun repetition) {
   close_timer_.cancel();
   Run& run = runs_.try_emplace(++last_task_id_, loop_, std::move(repetition)).first->second;
   run.inputs = decode<TaskInputs>(run.repetition.task.inputs);
@@ -328,7 +327,7 @@ void RepeatingExecutor::handle_task_result(TaskResult result) {
 void RepeatingExecutor::finish_run(Run& run, std::optional<uint64_t> digest, TaskResult result) {
   const TaskId task = run.inputs.task.id;
   const bool is_submitted = run.is_submitted;
-  Repetition::ResultHandler on_result = std::move(run.repetition.on_result);
+  AuditRun::ResultHandler on_result = std::move(run.repetition.on_result);
   runs_.erase(task);
   if (is_submitted) {
     cancel_task(task);

@@ -18,14 +18,12 @@
 #include "catalog/catalog_protocol.h"
 #include "execution/engine_counters.h"
 #include "execution/sampling/audit_protocol.h"
+#include "repetition/repetition_queue.h"
 #include "task/forwarding_executor.h"
 
 namespace neap {
 
-/// Sends a request to its catalog shard until it is answered. The handler never runs inside the call.
-using CatalogRequester = std::function<void(catalog::Request, absl::AnyInvocable<void(catalog::Reply)>)>;
-
-struct Repetition {
+struct AuditRun {
   /// `digest` is empty if the run failed or timed out, which says nothing about the task's result.
   using ResultHandler = absl::AnyInvocable<void(std::optional<uint64_t> digest, TaskResult result)>;
 
@@ -62,7 +60,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   /// Returns whether add_repetition() would begin such a repetition at once.
   bool may_begin_run(const ProgramUid& program, uint64_t run_time_ns, bool is_awaited) const;
   /// The result handler never runs inside this call.
-  void add_repetition(Repetition repetition);
+  void add_repetition(AuditRun repetition);
   bool is_idle() const { return runs_.empty(); }
   /// Drops the run that has `required_id`, if there is one, without calling its handler.
   void cancel_repetition(uint64_t required_id);
@@ -71,10 +69,10 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
 
  private:
   struct Run {
-    Run(EventLoop& event_loop, Repetition run_repetition) : loop(event_loop), repetition(std::move(run_repetition)) {}
+    Run(EventLoop& event_loop, AuditRun run_repetition) : loop(event_loop), repetition(std::move(run_repetition)) {}
 
     EventLoop& loop;
-    Repetition repetition;
+    AuditRun repetition;
     TaskInputs inputs;
     bool is_due = false;
     bool ignores_capacity = false;
@@ -100,7 +98,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   /// The visitor may finish any run.
   void visit_runs(absl::FunctionRef<void(Run&)> visitor);
   void begin_queued_runs();
-  void begin_run(Repetition repetition);
+  void begin_run(AuditRun repetition);
   void submit_if_ready(Run& run);
   void start_timeout_timer(Run& run);
   void start_overdue_timer(Run& run);
@@ -123,7 +121,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   CatalogRequester send_request_;
   RepetitionHost host_;
   ExecutorListener* listener_ = nullptr;
-  std::deque<Repetition> queue_;
+  std::deque<AuditRun> queue_;
   std::map<TaskId, Run> runs_;
   TaskId last_task_id_ = TaskId{1} << 62U;  ///< Above the ids of the site's own tasks.
   std::deque<ProgramUid> open_groups_;      ///< Oldest first.

@@ -1,1 +1,1 @@
-neap_add_layer(execution SUBDIRECTORIES checking checkpoints frames lineage sampling USES neap_placement neap_program)
+neap_add_layer(execution SUBDIRECTORIES checking checkpoints frames lineage sampling USES neap_placement neap_repetition)

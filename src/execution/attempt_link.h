@@ -5,10 +5,10 @@
 
 #include "execution/frames/backlog_throttle.h"
 #include "execution/frames/channel_throttle.h"
-#include "execution/task_description.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
 #include "program/shard_messages.h"
+#include "repetition/task_description.h"
 #include "replication/shard.h"
 
 namespace neap {

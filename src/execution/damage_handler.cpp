@@ -19,7 +19,7 @@ void repair_value(AttemptLink& link, std::string_view description) {
   }
 }
 
-bool DamageHandler::handle_failure(const LoggedTask& inputs, const TaskResult& failure) {
+bool DamageHandler::handle_failure(const TaskInputs& inputs, const TaskResult& failure) {
   if (const auto description = find_damaged_input(inputs)) {
     repair_value(link_, *description);
     return true;
@@ -32,14 +32,14 @@ bool DamageHandler::handle_failure(const LoggedTask& inputs, const TaskResult& f
   return true;
 }
 
-std::optional<std::string> DamageHandler::find_damaged_input(const LoggedTask& inputs) const {
-  if (!inputs.arguments.is_intact()) {
-    return "the arguments of " + link_.get_microthread_name(inputs.microthread);
+std::optional<std::string> DamageHandler::find_damaged_input(const TaskInputs& inputs) const {
+  if (!inputs.task.arguments.is_intact()) {
+    return "the arguments of " + link_.get_microthread_name(inputs.task.microthread);
   }
-  if (!std::ranges::all_of(inputs.slots, &Buffer::is_intact)) {
-    return "a token for " + link_.get_microthread_name(inputs.microthread);
+  if (!std::ranges::all_of(inputs.task.slots, &Buffer::is_intact)) {
+    return "a token for " + link_.get_microthread_name(inputs.task.microthread);
   }
-  for (const auto* items : {&inputs.declared_items, &inputs.requested_items}) {
+  for (const auto* items : {&inputs.task.items, &inputs.requested_items}) {
     for (const ItemSnapshot& item : *items) {
       if (!item.body.is_intact()) {
         return link_.get_item_description(item.access.item);

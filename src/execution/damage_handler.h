@@ -1,7 +1,6 @@
 #pragma once
 
 #include "execution/attempt_link.h"
-#include "execution/lineage/lineage_records.h"
 
 namespace neap {
 
@@ -14,11 +13,11 @@ class DamageHandler {
   explicit DamageHandler(AttemptLink& link) : link_(link) {}
 
   /// Returns true if damage explains `failure`, and has been dealt with. The caller then only discards the run.
-  bool handle_failure(const LoggedTask& inputs, const TaskResult& failure);
+  bool handle_failure(const TaskInputs& inputs, const TaskResult& failure);
 
  private:
   /// Returns the description of a damaged one of the site's own copies of `inputs`.
-  std::optional<std::string> find_damaged_input(const LoggedTask& inputs) const;
+  std::optional<std::string> find_damaged_input(const TaskInputs& inputs) const;
 
   AttemptLink& link_;
   uint32_t retry_count_ = 0;

@@ -60,8 +60,7 @@ ShardAttempt::ShardAttempt(const Context& context, const AttemptId& id, std::str
   if (ReplayPlan plan(key_prefix_, records, list_sent_messages()); plan.is_complete()) {
     resume_execution(plan);
   } else {
-    replay_ = std::make_unique<AttemptReplay>(context.dispatcher, link_, context.shared_items, std::move(plan),
-                                              [this] { finish_replay(); });
+    replay_ = std::make_unique<AttemptReplay>(context.dispatcher, link_, std::move(plan), [this] { finish_replay(); });
     link_.send_report(0);
   }
 }

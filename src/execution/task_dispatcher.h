@@ -5,9 +5,9 @@
 
 namespace neap {
 
-class AttemptReplay;
 class AuditSender;
 class FrameRunner;
+class RepetitionQueue;
 
 /// The site's workers, as the attempts in its shards use them. The scheduler decides whose task is next.
 class TaskDispatcher {
@@ -16,9 +16,6 @@ class TaskDispatcher {
 
   virtual void add_runner(FrameRunner& runner) = 0;
   virtual void remove_runner(FrameRunner& runner) = 0;
-  /// Replays come before all runners, since other shards wait for them.
-  virtual void add_replay(AttemptReplay& replay) = 0;
-  virtual void remove_replay(AttemptReplay& replay) = 0;
   /// Dispatches once the current event loop callback has returned.
   virtual void request_dispatch() = 0;
   /// Returns 0 once the workers are stopped.
@@ -27,13 +24,13 @@ class TaskDispatcher {
   virtual bool is_evacuating() const = 0;
 
   virtual Executor& get_executor() = 0;
+  virtual RepetitionQueue& get_repetition_queue() = 0;
   virtual AuditSender& get_audit_sender() = 0;
   /// As in Executor, but several runners of one program may each open and close it.
   virtual bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) = 0;
   virtual void close_program(const ProgramUid& program) = 0;
   virtual TaskId allocate_task_id() = 0;
   virtual void submit_task(FrameRunner& runner, Task task) = 0;
-  virtual void submit_replayed_task(AttemptReplay& replay, Task task) = 0;
   virtual void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) = 0;
   virtual void cancel_task(TaskId task) = 0;
   virtual void count_commits(uint64_t frame_count) = 0;

@@ -1,10 +1,12 @@
-// Parameters of audits and retries, which run a task again on another site.
+// Parameters of the repetitions of tasks: backups, audits and retries.
 #pragma once
 
 #include "parameters/parameter.h"
 
 namespace neap::parameters {
 
+/// From this age on, a backup's repetition precedes the site's own tasks. Younger ones only fill their waits.
+NEAP_PARAMETER(Duration, urgent_backup_age, 250ms, 10ms, 1s);
 /// Bounds the audits that a site holds for others.
 NEAP_PARAMETER(size_t, max_queued_audit_count, 256, 16, 1024);
 /// An audit waits at most this long for an idle worker.

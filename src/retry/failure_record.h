@@ -1,6 +1,6 @@
 #pragma once
 
-#include "execution/task_description.h"
+#include "repetition/task_description.h"
 
 namespace neap::retry {
 

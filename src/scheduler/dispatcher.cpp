@@ -1,7 +1,6 @@
 #include "scheduler/dispatcher.h"
 
 #include "execution/frames/frame_runner.h"
-#include "execution/lineage/attempt_replay.h"
 #include "parameters/scheduler.h"
 #include "scheduler/replay_policy.h"
 #include "scheduler/time_sharing.h"
@@ -20,11 +19,12 @@ constexpr uint32_t kBackfillReplayDivisor = 2;
 
 }  // namespace
 
-Dispatcher::Dispatcher(Platform& platform, Executor& executor, AuditSender& audit_sender, Callback on_dispatching,
-                       Callback on_dispatched)
+Dispatcher::Dispatcher(Platform& platform, const Membership& membership, Executor& executor, AuditSender& audit_sender,
+                       CatalogRequester send_request, Callback on_dispatching, Callback on_dispatched)
     : platform_(platform),
       executor_(executor),
       audit_sender_(audit_sender),
+      repetitions_(platform, membership, executor, *this, std::move(send_request)),
       on_dispatching_(std::move(on_dispatching)),
       on_dispatched_(std::move(on_dispatched)),
       dispatch_timer_(platform.loop) {
@@ -40,18 +40,6 @@ void Dispatcher::add_runner(FrameRunner& runner) {
 void Dispatcher::remove_runner(FrameRunner& runner) {
   std::erase(runners_, &runner);
   release_program(runner.get_link().get_id().program);
-}
-
-void Dispatcher::add_replay(AttemptReplay& replay) {
-  replays_.push_back(&replay);
-  std::ranges::stable_sort(replays_, std::greater(),
-                           [](AttemptReplay* other) { return other->get_link().get_peak_core_share(); });
-  retain_program(replay.get_link().get_id().program);
-}
-
-void Dispatcher::remove_replay(AttemptReplay& replay) {
-  std::erase(replays_, &replay);
-  release_program(replay.get_link().get_id().program);
 }
 
 void Dispatcher::retain_program(const ProgramUid& program) {
@@ -140,7 +128,7 @@ void Dispatcher::request_dispatch() {
 }
 
 bool Dispatcher::update_replay_wait() {
-  if (replays_.empty() || executor_.has_capacity()) {
+  if (!repetitions_.needs_worker() || executor_.has_capacity()) {
     is_replay_waiting_ = false;
     replay_wait_timer_.cancel();
   } else if (!std::exchange(is_replay_waiting_, true)) {
@@ -158,21 +146,20 @@ void Dispatcher::dispatch_tasks() {
     runner->start_frees();
   }
   if (!is_stopped_ && (update_replay_wait() || executor_.get_worker_count() == 0)) {
-    for (AttemptReplay* replay : replays_) {
-      while (replayed_tasks_.size() < parameters::max_remote_replayed_task_count && replay->submit_next_task()) {
-      }
-    }
+    repetitions_.submit_remote_tasks();
   } else if (!is_stopped_ && executor_.has_capacity()) {
-    for (AttemptReplay* replay : replays_) {
-      const size_t task_limit = is_backfill_replay(*replay, runners_, get_worker_count())
-                                    ? (get_worker_count() + kBackfillReplayDivisor - 1) / kBackfillReplayDivisor
-                                    : SIZE_MAX;
-      while (executor_.has_capacity() && replayed_tasks_.size() < task_limit && replay->submit_next_task()) {
+    for (RepetitionGroup* replay : get_replays()) {
+      const bool is_backfill = is_backfill_replay(*replay, runners_, get_worker_count());
+      const size_t task_limit =
+          is_backfill ? (get_worker_count() + kBackfillReplayDivisor - 1) / kBackfillReplayDivisor : SIZE_MAX;
+      while (executor_.has_capacity() && repetitions_.count_running_tasks(RepetitionPurpose::kReplay) < task_limit &&
+             repetitions_.submit_next_task(*replay, is_backfill ? kMaxBackfillPriority : UINT8_MAX)) {
       }
     }
+    repetitions_.submit_urgent_tasks();
     for (FrameRunner* runner : list_backlogged_runners(/*counts_previews=*/true)) {
       if (!runner->get_link().may_run_locally() || blocked_programs_.contains(runner->get_link().get_id().program) ||
-          should_yield_to_replay(*runner, replays_, get_worker_count())) {
+          should_yield_to_replay(*runner, get_replays(), get_worker_count())) {
         continue;
       }
       if (runner->get_link().is_throttled()) {
@@ -188,6 +175,7 @@ void Dispatcher::dispatch_tasks() {
         break;  // A less urgent program's task would delay the next ones of this program.
       }
     }
+    repetitions_.submit_idle_tasks();
   }
   update_replay_wait();
   for (FrameRunner* runner : runners_) {
@@ -195,8 +183,8 @@ void Dispatcher::dispatch_tasks() {
       runner->submit_interrupting_task();
     }
   }
-  idle_account_.record_state(get_worker_count(), running_tasks_.size() + replayed_tasks_.size(), runners_,
-                             !replays_.empty());
+  idle_account_.record_state(get_worker_count(), running_tasks_.size() + repetitions_.get_running_count(), runners_,
+                             is_replaying());
   task_monitor_.schedule_poll();
   on_dispatched_();
 }
@@ -206,9 +194,7 @@ void Dispatcher::stop_workers() {
   for (FrameRunner* runner : runners_) {
     runner->cancel_runs();
   }
-  for (AttemptReplay* replay : replays_) {
-    replay->cancel_runs();
-  }
+  repetitions_.cancel_runs();
   request_dispatch();
 }
 
@@ -217,7 +203,7 @@ void Dispatcher::fill_counters(EngineCounters& counters) const {
   counters.committed_frame_count = committed_frame_count_;
   counters.run_time_ns = total_run_time_.count();
   counters.program_count = programs_.size();
-  counters.running_task_count = running_tasks_.size() + replayed_tasks_.size();
+  counters.running_task_count = running_tasks_.size() + repetitions_.get_running_count();
   for (const FrameRunner* runner : runners_) {
     counters.frame_count += runner->get_graph().get_frame_count();
     counters.derived_bytes += runner->get_lineage().get_derived_bytes();
@@ -246,14 +232,6 @@ void Dispatcher::submit_task(FrameRunner& runner, Task task) {
   executor_.submit_task(std::move(task));
 }
 
-void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
-  replayed_tasks_[task.id] = &replay;
-  task.is_recomputable = true;
-  task.priority = is_backfill_replay(replay, runners_, get_worker_count()) ? kMaxBackfillPriority : UINT8_MAX;
-  task.must_copy_outputs = replay.get_link().get_shard().has_recent_damage();
-  executor_.submit_task(std::move(task));
-}
-
 void Dispatcher::resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) {
   running_tasks_[task] = &runner;
   executor_.resume_task(task, std::move(snapshot));
@@ -261,7 +239,6 @@ void Dispatcher::resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snap
 
 void Dispatcher::cancel_task(TaskId task) {
   running_tasks_.erase(task);
-  replayed_tasks_.erase(task);
   executor_.cancel_task(task);
 }
 
@@ -273,20 +250,19 @@ void Dispatcher::count_commits(uint64_t frame_count) {
 std::vector<TaskId> Dispatcher::list_running_tasks() const {
   std::vector<TaskId> tasks;
   std::ranges::copy(std::views::keys(running_tasks_), std::back_inserter(tasks));
-  std::ranges::copy(std::views::keys(replayed_tasks_), std::back_inserter(tasks));
+  repetitions_.append_running_tasks(tasks);
   return tasks;
 }
 
 TaskDescription Dispatcher::describe_task(TaskId task) const {
-  const auto replay = replayed_tasks_.find(task);
-  return replay != replayed_tasks_.end() ? replay->second->describe_task(task)
-                                         : running_tasks_.at(task)->describe_task(task);
+  return repetitions_.has_task(task) ? repetitions_.describe_task(task) : running_tasks_.at(task)->describe_task(task);
 }
 
 void Dispatcher::set_result_site(TaskId task, SiteId site) {
-  // A replay verifies its results by their checksums.
   if (const auto runner = running_tasks_.find(task); runner != running_tasks_.end()) {
     runner->second->set_result_site(task, site);
+  } else if (repetitions_.has_task(task)) {
+    repetitions_.set_result_site(task, site);
   }
 }
 
@@ -325,8 +301,8 @@ void Dispatcher::set_blocked_programs(std::set<ProgramUid> programs) {
 }
 
 void Dispatcher::handle_task_result(TaskResult result) {
-  if (const auto replay = replayed_tasks_.extract(result.id)) {
-    replay.mapped()->handle_task_result(std::move(result));
+  if (repetitions_.has_task(result.id)) {
+    repetitions_.handle_task_result(std::move(result));
     return;
   }
   FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
@@ -345,8 +321,8 @@ void Dispatcher::handle_task_result(TaskResult result) {
 }
 
 bool Dispatcher::take_back_task(TaskId task) {
-  if (const auto replay = replayed_tasks_.extract(task)) {
-    replay.mapped()->take_back_task(task);
+  if (repetitions_.has_task(task)) {
+    repetitions_.take_back_task(task);
   } else if (const auto runner = running_tasks_.extract(task)) {
     runner.mapped()->take_back_task(task);
   } else {
@@ -356,8 +332,8 @@ bool Dispatcher::take_back_task(TaskId task) {
 }
 
 void Dispatcher::handle_access_request(TaskId task, const abi::Access& access) {
-  if (const auto replay = replayed_tasks_.find(task); replay != replayed_tasks_.end()) {
-    replay->second->handle_access_request(task, access);
+  if (repetitions_.has_task(task)) {
+    repetitions_.handle_access_request(task, access);
   } else {
     running_tasks_.extract(task).mapped()->handle_access_request(task, access);
   }

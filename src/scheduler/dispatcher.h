@@ -8,6 +8,7 @@
 
 #include "execution/task_dispatcher.h"
 #include "platform/platform.h"
+#include "repetition/repetition_queue.h"
 #include "retry/task_source.h"
 #include "scheduler/idle_account.h"
 #include "scheduler/task_monitor.h"
@@ -16,16 +17,17 @@
 namespace neap {
 
 /// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
-class Dispatcher final : public TaskDispatcher, public TaskSource, private ExecutorListener {
+class Dispatcher final : public TaskDispatcher,
+                         public TaskSource,
+                         private ExecutorListener,
+                         private RepetitionQueue::Host {
  public:
   /// The callbacks run before and after the executor is given all that it can take.
-  Dispatcher(Platform& platform, Executor& executor, AuditSender& audit_sender, Callback on_dispatching,
-             Callback on_dispatched);
+  Dispatcher(Platform& platform, const Membership& membership, Executor& executor, AuditSender& audit_sender,
+             CatalogRequester send_request, Callback on_dispatching, Callback on_dispatched);
 
   void add_runner(FrameRunner& runner) override;
   void remove_runner(FrameRunner& runner) override;
-  void add_replay(AttemptReplay& replay) override;
-  void remove_replay(AttemptReplay& replay) override;
   const std::vector<FrameRunner*>& get_runners() const { return runners_; }
   /// Returns the runners with frames that wait for a worker, most urgent first.
   std::vector<FrameRunner*> list_backlogged_runners(bool counts_previews = false) const;
@@ -37,7 +39,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   Duration get_run_time() const { return total_run_time_; }
   /// `program` has a runner.
   Duration get_run_time(const ProgramUid& program) const { return programs_.at(program).total_run_time; }
-  bool is_replaying() const { return !replays_.empty(); }
+  bool is_replaying() const { return !get_replays().empty(); }
   /// Sets the speed by which all runners convert between their run times and work.
   void set_speed(double speed);
   uint32_t get_worker_count() const override { return is_stopped_ ? 0 : executor_.get_worker_count(); }
@@ -46,24 +48,24 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
     return get_worker_count() - std::min(task_monitor_.count_blocked_workers(attempt), get_worker_count());
   }
   bool has_idle_worker() const {
-    return running_tasks_.size() + replayed_tasks_.size() + reserved_worker_count_ < get_worker_count();
+    return running_tasks_.size() + repetitions_.get_running_count() + reserved_worker_count_ < get_worker_count();
   }
   void fill_counters(EngineCounters& counters) const;
 
   Executor& get_executor() override { return executor_; }
+  RepetitionQueue& get_repetition_queue() override { return repetitions_; }
   AuditSender& get_audit_sender() override { return audit_sender_; }
   bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override;
   void close_program(const ProgramUid& program) override;
   TaskId allocate_task_id() override { return ++last_task_id_; }
   void submit_task(FrameRunner& runner, Task task) override;
-  void submit_replayed_task(AttemptReplay& replay, Task task) override;
   void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) override;
   void cancel_task(TaskId task) override;
   void count_commits(uint64_t frame_count) override;
 
   std::vector<TaskId> list_running_tasks() const override;
   TaskDescription describe_task(TaskId task) const override;
-  bool is_replayed_task(TaskId task) const override { return replayed_tasks_.contains(task); }
+  bool is_replayed_task(TaskId task) const override { return repetitions_.has_task(task); }
   void set_result_site(TaskId task, SiteId site) override;
   void set_request_site(TaskId task, SiteId site) override;
   Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const override;
@@ -90,7 +92,10 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   uint8_t compute_priority(const FrameRunner& runner) const;
   /// Returns the number of the site's running tasks from which `runner` starts no further one.
   size_t compute_task_limit(const FrameRunner& runner) const;
-  /// Returns whether replays have found no free worker for a long time.
+  const std::vector<RepetitionGroup*>& get_replays() const {
+    return repetitions_.get_groups(RepetitionPurpose::kReplay);
+  }
+  /// Returns whether replays or backups have found no free worker for a long time.
   bool update_replay_wait();
   void dispatch_tasks();
   void retain_program(const ProgramUid& program);
@@ -99,13 +104,12 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   Platform& platform_;
   Executor& executor_;
   AuditSender& audit_sender_;
+  RepetitionQueue repetitions_;
   Callback on_dispatching_;
   Callback on_dispatched_;
   std::vector<FrameRunner*> runners_;
   absl::flat_hash_map<ProgramUid, Program> programs_;
   absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;
-  std::vector<AttemptReplay*> replays_;
-  absl::flat_hash_map<TaskId, AttemptReplay*> replayed_tasks_;
   /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
   Duration run_time_floor_{};
   TaskId last_task_id_ = 0;

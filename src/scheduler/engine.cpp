@@ -62,7 +62,7 @@ class SiteEngine final : public Engine {
         serving_executor_(executor_, platform, messenger, send_request_),
         retrying_executor_(serving_executor_, platform, membership, messenger, health_),
         dispatcher_(
-            platform, retrying_executor_, audit_sender_,
+            platform, membership, retrying_executor_, audit_sender_, send_request_,
             [this] {
               victim_.place_frames();
               speed_monitor_.forward_frames();

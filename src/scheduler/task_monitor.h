@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "execution/frames/frame_runner.h"
+#include "task/executor.h"
 
 namespace neap {
 

@@ -35,7 +35,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
     if (run.is_fused) {
       fusion_.record_failure();
       link_.get_platform().reach_fault_point("fusion.failed");
-    } else if (run.followers.empty() && !damage_handler_.handle_failure(copy_inputs(run), result)) {
+    } else if (run.followers.empty() && !damage_handler_.handle_failure(copy_task_inputs(run), result)) {
       audit_failed_run(run, /*has_result=*/false);
       link_.fail_program(std::move(result.error), result.log);
     }
@@ -109,10 +109,8 @@ void FrameRunner::record_run_time(const Run& run) {
   }
 }
 
-LoggedTask FrameRunner::copy_inputs(const Run& run) {
-  const FrameHeader& header = run.frame.header;
-  return {header.id,          header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
-          run.declared_items, run.requested_items};
+SiteId FrameRunner::get_result_site(const Run& run) const {
+  return run.remote_site == kNoSite ? dispatcher_.get_audit_sender().get_local_site() : run.remote_site;
 }
 
 void FrameRunner::log_lineage(Run& run) {
@@ -122,14 +120,21 @@ void FrameRunner::log_lineage(Run& run) {
   const Duration steady_time(run.result.anchor.steady_time_ns);
   if (run.followers.empty() && !run.is_fused &&
       lineage_.is_worth_logging(outputs, steady_time > Duration() ? std::min(steady_time, run_time) : run_time)) {
-    lineage_.log_task(copy_inputs(run), outputs, run_time, run.result.useful_thread_count, dispatcher_.get_executor());
+    // The digest is that of the whole result.
+    TaskResult whole_result;
+    if (!run.remote_frees.empty()) {
+      whole_result = run.result;
+      whole_result.writes = run.original_writes;
+    }
+    lineage_.log_task(copy_task_inputs(run), run.remote_frees.empty() ? run.result : whole_result, outputs,
+                      get_result_site(run));
   }
 }
 
 void FrameRunner::sample_for_audit(Run& run) {
   const uint32_t microthread = run.frame.header.spec.microthread;
   const bool is_local = run.remote_site == kNoSite;
-  const SiteId origin = is_local ? dispatcher_.get_audit_sender().get_local_site() : run.remote_site;
+  const SiteId origin = get_result_site(run);
   const bool is_sampled = is_local && audit_sampler_.count_task(microthread, Duration(run.result.run_time_ns));
   const bool is_required = required_audits_.is_audit_required(origin, microthread, run.result);
   if ((!is_sampled && !is_required) || !dispatcher_.get_executor().is_auditable(memory_.program)) {

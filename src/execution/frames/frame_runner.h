@@ -168,7 +168,7 @@ class FrameRunner {
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
   void commit_run(Run& run);
-  static LoggedTask copy_inputs(const Run& run);
+  SiteId get_result_site(const Run& run) const;
   TaskInputs copy_task_inputs(const Run& run) const;
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);

@@ -71,14 +71,18 @@ bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run
              platform_.dilate_time(platform_.limits->flush_run_time_per_byte) * static_cast<int64_t>(output_bytes);
 }
 
-void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, int thread_count,
-                          const Executor& executor) {
+void LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, std::span<Buffer* const> outputs,
+                          SiteId origin) {
   // The log retains inputs. A site that is short of memory accepts that only to avoid shipping an item in each round.
-  if (platform_.is_under_memory_pressure() && std::ranges::none_of(task.declared_items, is_rewritten) &&
-      std::ranges::none_of(task.requested_items, is_rewritten)) {
+  if (platform_.is_under_memory_pressure() && std::ranges::none_of(inputs.task.items, is_rewritten) &&
+      std::ranges::none_of(inputs.requested_items, is_rewritten)) {
     return;
   }
-  Message record = encode(task);
+  const uint64_t result_digest = compute_result_digest(result);
+  if (result_digest == kNoDigest) {
+    return;
+  }
+  Message record = encode_task_inputs(inputs, result);
 
   uint64_t new_bytes = record.header.size();
   uint64_t record_bytes = record.header.size();
@@ -92,7 +96,7 @@ void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outpu
   }
   input_budget_ -= new_bytes;
 
-  const LogKey key{generation_.number, next_id_, outputs.size(), executor.compute_checksum(outputs)};
+  const LogKey key{generation_.number, next_id_, outputs.size(), result_digest, origin, result.run_time_ns};
   for (Buffer* output : outputs) {
     output->set_tag(next_id_++);
   }
@@ -106,7 +110,7 @@ void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outpu
       input = make_body_reference(*id);
     }
   }
-  for (const auto* items : {&task.declared_items, &task.requested_items}) {
+  for (const auto* items : {&inputs.task.items, &inputs.requested_items}) {
     for (const ItemSnapshot& item : *items) {
       if (const auto id =
               is_write(item.access.mode) || is_derivable(item.body) ? std::nullopt : bodies_.find_body(item.body)) {
@@ -120,7 +124,8 @@ void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outpu
     generation_.start_time = platform_.loop.get_time();
     start_age_timer();
   }
-  path_time += run_time / std::max(thread_count, 1);
+  const Duration run_time(result.run_time_ns);
+  path_time += run_time / std::max<int>(result.useful_thread_count, 1);
   generation_.path_times.resize(next_id_ - first_output_id_, path_time);
   LoggedWork& work = generation_.work;
   work.critical_path_time = std::max(work.critical_path_time, path_time);

@@ -17,7 +17,6 @@
 #include "base/key_map.h"
 #include "execution/lineage/body_table.h"
 #include "execution/lineage/flush_policy.h"
-#include "task/executor.h"
 
 namespace neap {
 
@@ -37,10 +36,8 @@ class LineageLog {
   /// Returns whether `outputs`, from list_output_bodies(), are cheaper to recompute than to replicate.
   bool is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const;
   /// Logs a task and tags its outputs, unless its inputs would cost too much to replicate. Call it before the task
-  /// commits. If it never does, no record refers to its outputs, and no replay runs it. `thread_count` is
-  /// TaskResult::useful_thread_count.
-  void log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, int thread_count,
-                const Executor& executor);
+  /// commits. If it never does, no record refers to its outputs, and no replay runs it. `origin` has computed `result`.
+  void log_task(const TaskInputs& inputs, const TaskResult& result, std::span<Buffer* const> outputs, SiteId origin);
 
   /// Replaces the attachments of `message` that the backup holds or can recompute by references, and retains their
   /// bodies until release_references(). Returns whether there is one.

@@ -2,8 +2,8 @@
 
 namespace neap {
 
-ReplayPlan::ReplayPlan(const std::string& key_prefix, const RecordMap& records,
-                       std::span<const Message> sent_messages) {
+ReplayPlan::ReplayPlan(const std::string& key_prefix, const RecordMap& records, std::span<const Message> sent_messages,
+                       const RepeatedLog* repeated_log) {
   absl::btree_map<LogKey, Message> log;
   for (const auto& [key, value] : select_records(records, key_prefix)) {
     Message& copy = records_.emplace_hint(records_.end(), key, value)->second;
@@ -11,68 +11,67 @@ ReplayPlan::ReplayPlan(const std::string& key_prefix, const RecordMap& records,
     if (table == kBodyKeyByte) {
       const auto id = read_key_part<BodyId>(key, key_prefix.size() + 1);
       if (copy.attachments.empty()) {
-        copy.attachments.emplace_back();
-        awaited_bodies_.try_emplace(id);
+        awaited_ids_.insert(id);
+      } else {
+        bodies_[id] = copy.attachments.at(0);
       }
-      bodies_[id].contents = std::exchange(copy.attachments.at(0), make_body_reference(id));
+      copy.attachments = {make_body_reference(id)};
     } else if (table == kLoggedTaskKeyByte) {
       log[read_key_part<LogKey>(key, key_prefix.size() + 1)] = std::exchange(copy, {});
     }
   }
-  for (auto& [key, record] : log) {
-    steps_.push_back({key, std::move(record)});
+  if (repeated_log != nullptr) {
+    bodies_.insert(repeated_log->bodies.begin(), repeated_log->bodies.end());
   }
-  select_steps(sent_messages);
+  select_tasks(std::move(log), sent_messages, repeated_log);
 }
 
-void ReplayPlan::select_steps(std::span<const Message> sent_messages) {
-  absl::btree_map<BodyId, size_t> indexes_by_end_id;
-  for (size_t index = 0; index < steps_.size(); ++index) {
-    indexes_by_end_id[steps_[index].key.first_output_id + steps_[index].key.output_count] = index;
-  }
-  // Returns the step that produces the body, unless that has a record or `attachment` is no reference.
-  const auto require_body = [&](const Buffer& attachment) -> Step* {
-    const std::optional<BodyId> id = parse_body_reference(attachment);
-    if (!id) {
-      return nullptr;
-    }
-    Body& body = bodies_[*id];
-    ++body.use_count;
-    if (!body.contents.empty() || awaited_bodies_.contains(*id)) {
-      return nullptr;
-    }
-    const auto producer = indexes_by_end_id.upper_bound(*id);
-    const bool is_body_derivable =
-        producer != indexes_by_end_id.end() && steps_[producer->second].key.first_output_id <= *id;
-    NEAP_ASSERT(is_body_derivable);
-    steps_[producer->second].is_needed = true;
-    return &steps_[producer->second];
-  };
-  for (const auto& [key, value] : records_) {
-    std::ranges::for_each(value.attachments, require_body);
-  }
-  for (const Message& message : sent_messages) {
-    std::ranges::for_each(message.attachments, require_body);
-  }
-  for (size_t index = steps_.size(); index-- > 0;) {
-    Step& step = steps_[index];
-    if (!step.is_needed) {
-      continue;
-    }
-    ++remaining_count_;
-    for (const Buffer& attachment : step.record.attachments) {
-      if (Step* producer = require_body(attachment)) {
-        producer->consumer_indexes.push_back(index);
-        ++step.missing_input_count;
-      } else if (const auto awaited = awaited_bodies_.find(parse_body_reference(attachment).value_or(0));
-                 awaited != awaited_bodies_.end()) {
-        awaited->second.push_back(index);
-        ++step.missing_input_count;
+void ReplayPlan::select_tasks(absl::btree_map<LogKey, Message> log, std::span<const Message> sent_messages,
+                              const RepeatedLog* repeated_log) {
+  absl::btree_set<BodyId> missing_ids;
+  const auto require_bodies = [&](const Message& message) {
+    for (const Buffer& attachment : message.attachments) {
+      if (const auto id = parse_body_reference(attachment);
+          id && !bodies_.contains(*id) && !awaited_ids_.contains(*id)) {
+        missing_ids.insert(*id);
       }
     }
-    if (step.missing_input_count == 0) {
-      ready_indexes_.insert(index);
+  };
+  std::ranges::for_each(std::views::values(records_), require_bodies);
+  std::ranges::for_each(sent_messages, require_bodies);
+  derived_ids_.insert(missing_ids.begin(), missing_ids.end());
+  for (auto entry = log.rbegin(); entry != log.rend(); ++entry) {
+    auto& [key, record] = *entry;
+    const auto begin = missing_ids.lower_bound(key.first_output_id);
+    const auto end = missing_ids.lower_bound(key.first_output_id + key.output_count);
+    if (begin != end || (repeated_log != nullptr && !repeated_log->repeated_task_ids.contains(key.first_output_id))) {
+      missing_ids.erase(begin, end);
+      require_bodies(record);
+      repetitions_.push_back(make_repetition(key, std::move(record)));
     }
+  }
+  const bool is_each_body_derivable = missing_ids.empty();
+  NEAP_ASSERT(is_each_body_derivable);
+  std::ranges::reverse(repetitions_);
+}
+
+void ReplayPlan::start_replay(RepetitionGroup& group) {
+  for (const BodyId id : derived_ids_) {
+    group.retain_body(id);
+  }
+  for (Repetition& repetition : std::exchange(repetitions_, {})) {
+    group.add_repetition(std::move(repetition));
+  }
+  for (const auto& [id, body] : bodies_) {
+    group.supply_body(id, body);
+  }
+}
+
+void ReplayPlan::finish_replay(const RepetitionGroup& group) {
+  for (const BodyId id : std::exchange(derived_ids_, {})) {
+    const Buffer* body = group.find_body(id);
+    NEAP_ASSERT(body != nullptr);
+    bodies_[id] = *body;
   }
 }
 
@@ -80,58 +79,20 @@ Message ReplayPlan::resolve_references(Message record) const {
   for (Buffer& attachment : record.attachments) {
     const std::optional<BodyId> id = parse_body_reference(attachment);
     if (id) {
-      attachment = bodies_.at(*id).contents;
+      attachment = bodies_.at(*id);
     }
     attachment.set_tag(id.value_or(0));
   }
   return record;
 }
 
-std::optional<size_t> ReplayPlan::take_ready_index() {
-  if (ready_indexes_.empty()) {
-    return std::nullopt;
-  }
-  return ready_indexes_.extract(ready_indexes_.begin()).value();
-}
-
-std::optional<LoggedTask> ReplayPlan::load_task(size_t index) const {
-  if (!is_decodable(steps_[index].record)) {
-    return std::nullopt;
-  }
-  return decode<LoggedTask>(resolve_references(steps_[index].record));
-}
-
-void ReplayPlan::complete_task(size_t index, std::span<Buffer* const> outputs) {
-  const Step& step = steps_[index];
-  for (size_t output_index = 0; output_index < outputs.size(); ++output_index) {
-    if (const auto body = bodies_.find(step.key.first_output_id + output_index); body != bodies_.end()) {
-      body->second.contents = *outputs[output_index];
-    }
-  }
-  for (const Buffer& attachment : step.record.attachments) {
-    if (const auto id = parse_body_reference(attachment); id && --bodies_.at(*id).use_count == 0) {
-      bodies_.erase(*id);
-    }
-  }
-  count_input(step.consumer_indexes);
-  --remaining_count_;
-}
-
-void ReplayPlan::supply_body(const std::string& key, const Message& value) {
+void ReplayPlan::supply_body(const std::string& key, const Message& value, RepetitionGroup& group) {
   Message& record = records_.at(key);
   record.header = value.header;
   const BodyId id = parse_body_reference(record.attachments.at(0)).value();
-  bodies_.at(id).contents = value.attachments.at(0);
-  count_input(awaited_bodies_.at(id));
-  awaited_bodies_.erase(id);
-}
-
-void ReplayPlan::count_input(std::span<const size_t> consumer_indexes) {
-  for (const size_t consumer_index : consumer_indexes) {
-    if (--steps_[consumer_index].missing_input_count == 0) {
-      ready_indexes_.insert(consumer_index);
-    }
-  }
+  bodies_[id] = value.attachments.at(0);
+  awaited_ids_.erase(id);
+  group.supply_body(id, value.attachments.at(0));
 }
 
 bool ReplayPlan::are_records_decodable() const {

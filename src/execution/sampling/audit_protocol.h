@@ -16,22 +16,10 @@
 
 #include <variant>
 
-#include "base/codec.h"
 #include "program/shard_messages.h"
+#include "repetition/task_inputs.h"
 
 namespace neap {
-
-/// All that determines the result of a task.
-struct TaskInputs {
-  Task task;
-  std::vector<ItemSnapshot> requested_items;  ///< In the order of the task's requests.
-};
-
-struct RepeatableTask {
-  Sha256Digest module_digest{};
-  Message inputs;  ///< An encoded TaskInputs.
-  uint64_t run_time_ns = 0;
-};
 
 struct AuditRequest {
   /// Some attachments of its inputs are references (see lineage_records.h): to bodies in the auditor's replica of
@@ -100,18 +88,7 @@ struct SlownessReport {
 using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply, SlownessReport, AuditReply,
                                   AuditCancellation, AuditOffer, AuditQuery, AuditAcceptance>;
 
-inline constexpr uint64_t kNoDigest = 0;
-
 /// Returns whether it is worth messages to find the auditor that will end `task` first.
 inline bool is_long(const RepeatableTask& task) { return Duration(task.run_time_ns) > std::chrono::milliseconds(200); }
-
-/// Returns the RepeatableTask::inputs with which a repetition must give `result`.
-Message encode_audit_inputs(TaskInputs inputs, const TaskResult& result);
-uint64_t compute_digest(const Message& message);
-/// Covers every effect of `result`, and nothing that depends on timing. A value that was damaged after its task
-/// must not look like a wrong result: a large one counts by its checksums, and a small one gives kNoDigest.
-uint64_t compute_result_digest(const TaskResult& result);
-/// Stands for the result of a run that got `answer_count` items, and no answer to its request for `access`.
-uint64_t compute_request_digest(size_t answer_count, const abi::Access& access);
 
 }  // namespace neap

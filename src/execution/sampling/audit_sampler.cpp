@@ -57,7 +57,7 @@ void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
     debt = {};
     return;
   }
-  const Message whole_inputs = encode_audit_inputs(inputs, result);
+  const Message whole_inputs = encode_task_inputs(inputs, result);
   Message sent_inputs = whole_inputs;
   if ((!is_speed_sample_ || whole_inputs.get_byte_count() > kMaxSpeedSampleBytes) &&
       ((auditor == backup && !insert_references(sent_inputs)) || !sender_.spend_budget(sent_inputs.get_byte_count()))) {

@@ -113,7 +113,7 @@ bool RequiredAudits::add_audit(SiteId origin, const TaskInputs& inputs, const Ta
   if (!add_record({.origin = origin,
                    .microthread = inputs.task.microthread,
                    .effect_bits = compute_effect_bits(result),
-                   .task = {link_.get_info().module_digest, encode_audit_inputs(inputs, result), result.run_time_ns},
+                   .task = {link_.get_info().module_digest, encode_task_inputs(inputs, result), result.run_time_ns},
                    .result_digest = compute_result_digest(result)})) {
     return false;
   }

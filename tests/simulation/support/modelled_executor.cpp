@@ -4,7 +4,7 @@
 #include <functional>
 #include <numeric>
 
-#include "execution/lineage/lineage_records.h"
+#include "base/hash.h"
 
 namespace neap {
 namespace {
@@ -98,10 +98,6 @@ void ModelledExecutor::close_program(const ProgramUid& program) {
     }
   }
   ForwardingExecutor::close_program(program);
-}
-
-uint64_t ModelledExecutor::compute_checksum(std::span<Buffer* const> outputs) const {
-  return count_body_bytes(outputs);
 }
 
 void ModelledExecutor::handle_task_result(TaskResult result) {

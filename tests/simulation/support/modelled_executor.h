@@ -73,8 +73,6 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   void resume_task(TaskId task, ItemSnapshot snapshot) override;
   void cancel_task(TaskId task) override;
   void close_program(const ProgramUid& program) override;
-  /// The bodies differ only in their sizes.
-  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override;
 
   /// Returns the CPU time of the tasks that have ended, without what they have lost to the daemon and the system.
   Duration get_worker_cpu_time() const { return worker_cpu_time_; }

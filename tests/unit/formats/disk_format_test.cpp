@@ -32,7 +32,6 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<UsageHistory::SiteHour>("UsageSiteHour");
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
   types.add_decoded_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
-  types.add_decoded_type<LoggedTask>("LoggedTask");
   return types;
 }
 

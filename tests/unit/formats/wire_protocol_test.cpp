@@ -48,7 +48,6 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<ConnectionHello>("ConnectionHello");
   types.add_type<EnvelopeStub>("EnvelopeStub");
   types.add_type<Gateway::GatewayMessage>("GatewayMessage");
-  types.add_type<LoggedTask>("LoggedTask");
   types.add_type<replication::LogPart>("LogPart");
   types.add_type<MembershipMessage>("MembershipMessage");
   types.add_type<OverlayRouter::Packet>("OverlayPacket");

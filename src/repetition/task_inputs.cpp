@@ -1,9 +1,14 @@
-#include "execution/sampling/audit_protocol.h"
+#include "repetition/task_inputs.h"
+
+#include "base/duration.h"
+#include "memory/record_key.h"
 
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
+
+static_assert(sizeof(BodyId) < kMinAttachmentBytes);
 
 /// Makes a fused task stop where it did, instead of at a time, and drops the inputs that it did not use.
 void fix_fusion_plan(FusionPlan& plan, const FusionReport& report) {
@@ -19,7 +24,7 @@ void fix_fusion_plan(FusionPlan& plan, const FusionReport& report) {
 
 }  // namespace
 
-Message encode_audit_inputs(TaskInputs inputs, const TaskResult& result) {
+Message encode_task_inputs(TaskInputs inputs, const TaskResult& result) {
   if (inputs.task.is_fused()) {
     fix_fusion_plan(inputs.task.fusion, result.fusion);
   }
@@ -45,6 +50,47 @@ uint64_t compute_result_digest(const TaskResult& result) {
 
 uint64_t compute_request_digest(size_t answer_count, const abi::Access& access) {
   return compute_digest(encode(std::pair(answer_count, access)));
+}
+
+std::vector<Buffer*> list_output_bodies(TaskResult& result) {
+  std::vector<Buffer*> bodies;
+  const auto add_body = [&bodies](Buffer& body) {
+    if (body.size() >= kMinAttachmentBytes) {
+      bodies.push_back(&body);
+    }
+  };
+  for (ItemWrite& write : result.writes) {
+    if (write.body) {
+      add_body(*write.body);
+    }
+  }
+  for (NewFrame& frame : result.frames) {
+    add_body(frame.spec.arguments);
+  }
+  for (Token& token : result.tokens) {
+    add_body(token.value);
+  }
+  for (KeyedToken& token : result.keyed_tokens) {
+    add_body(token.value);
+  }
+  return bodies;
+}
+
+uint64_t count_body_bytes(std::span<Buffer* const> bodies) {
+  uint64_t byte_count = 0;
+  for (const Buffer* body : bodies) {
+    byte_count += body->size();
+  }
+  return byte_count;
+}
+
+Buffer make_body_reference(BodyId id) { return Buffer::borrow_from(std::as_bytes(std::span(&id, 1))).clone_storage(); }
+
+std::optional<BodyId> parse_body_reference(const Buffer& attachment) {
+  if (attachment.size() != sizeof(BodyId)) {
+    return std::nullopt;
+  }
+  return read_key_part<BodyId>(attachment.as_string_view(), 0);
 }
 
 }  // namespace neap

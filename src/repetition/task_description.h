@@ -1,6 +1,7 @@
 #pragma once
 
-#include "execution/sampling/audit_protocol.h"
+#include "membership/working_sites.h"
+#include "repetition/task_inputs.h"
 
 namespace neap {
 

@@ -1,0 +1,1 @@
+neap_add_layer(repetition USES neap_catalog)
