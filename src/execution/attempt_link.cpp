@@ -49,6 +49,8 @@ std::vector<Mutation> AttemptLink::make_resumed_records(const std::string& key, 
           {Mutation::Kind::kPut, key + kCountsKeyByte, encode(Counts{message_count})}};
 }
 
+AttemptInfo AttemptLink::decode_info(const Message& state_record) { return decode<State>(state_record).info; }
+
 void AttemptLink::record_cut(CutId cut) {
   state_.checkpoint_context->last_cut = cut;
   state_.peers.clear();

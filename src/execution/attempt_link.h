@@ -5,6 +5,7 @@
 
 #include "execution/frames/backlog_throttle.h"
 #include "execution/frames/channel_throttle.h"
+#include "execution/lineage/lag_throttle.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
 #include "program/shard_messages.h"
@@ -36,6 +37,8 @@ class AttemptLink {
                                                     const std::optional<SiteFilter>& site_filter,
                                                     const CheckpointContext& context, uint64_t message_count);
 
+  static AttemptInfo decode_info(const Message& state_record);
+
   const AttemptId& get_id() const { return id_; }
   const AttemptInfo& get_info() const { return state_.info; }
   const std::set<ShardId>& get_peers() const { return state_.peers; }
@@ -44,6 +47,7 @@ class AttemptLink {
   /// Returns the site that has committed the entry task, or kNoSite.
   SiteId get_entry_site() const { return state_.entry_site->value_or(kNoSite); }
   Platform& get_platform() { return platform_; }
+  SiteId get_local_site() const { return membership_.get_local_process().site; }
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
   /// As describe_item(), but with the name of a named item if it is known here.
@@ -85,7 +89,11 @@ class AttemptLink {
   /// As fail_program(), for a failure that the catalog shard already knows.
   void mark_failed() { has_failed_ = true; }
   bool has_failed() const { return has_failed_; }
-  bool is_throttled() { return throttle_.is_throttled() || backlog_throttle_.is_paused(); }
+  void set_lag_throttle(LagThrottle& throttle) { lag_throttle_ = &throttle; }
+  bool is_throttled() {
+    return throttle_.is_throttled() || backlog_throttle_.is_paused() ||
+           (lag_throttle_ != nullptr && lag_throttle_->is_throttled());
+  }
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
 
   /// Returns the shard that now serves `shard`, which is from a handle.
@@ -132,6 +140,7 @@ class AttemptLink {
   Shard& shard_;
   ChannelThrottle throttle_{shard_};
   BacklogThrottle backlog_throttle_{loop_};
+  LagThrottle* lag_throttle_ = nullptr;  ///< Set if the attempt has an active backup.
   AttemptId id_;
   std::string state_key_;
   std::string counts_key_;

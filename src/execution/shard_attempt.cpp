@@ -1,5 +1,8 @@
 #include "execution/shard_attempt.h"
 
+#include <fmt/core.h>
+
+#include "base/injected_defect.h"
 #include "execution/task_dispatcher.h"
 #include "parameters/batches.h"
 
@@ -19,7 +22,8 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
                                    std::span<const Message> sent_messages)
     : graph(owner.context_.services, owner.link_, owner.key_prefix_, records,
             [&owner] { owner.context_.dispatcher.request_dispatch(); }),
-      lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
+      lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages,
+              has_active_backup(owner.link_.get_id()) ? &owner.context_.lag_throttle : nullptr),
       required_audits(owner.context_.dispatcher.get_audit_sender(), owner.link_, lineage, owner.key_prefix_, records,
                       [&owner] { owner.handle_audit_change(); }),
       runner(owner.context_.dispatcher, owner.link_, graph, lineage, required_audits, owner.context_.shared_items,
@@ -31,12 +35,16 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
 bool ShardAttempt::Execution::is_passive() {
   return graph.get_ready_queue().empty() && graph.get_ready_queue().get_frees().empty() &&
          runner.get_run_count() == 0 && !graph.has_held_frames() &&
+         (lineage.is_confirmed() || NEAP_HAS_DEFECT("unconfirmed_output")) &&
          (graph.get_frame_count() > 0 || !required_audits.is_pending());
 }
 
 void ShardAttempt::Execution::schedule_report() {
   if (graph.get_frame_count() == 0) {
     required_audits.handle_empty_shard();
+    if (!lineage.is_confirmed() && lineage.has_uncollected_tasks()) {
+      runner.get_link().get_shard().call_when_saved([] {});  // The attempt may end as soon as the backup has them.
+    }
   }
   runner.get_link().schedule_report(is_passive(), graph.get_frame_count());
 }
@@ -47,17 +55,22 @@ bool ShardAttempt::Execution::has_short_task_backlog() {
 }
 
 ShardAttempt::ShardAttempt(const Context& context, const AttemptId& id, std::string key_prefix,
-                           const RecordMap& records)
+                           const RecordMap& records, const RepeatedLog& repeated_log)
     : context_(context),
       key_prefix_(std::move(key_prefix)),
       link_(context.services.platform, context.services.membership, context.shard, id,
             key_prefix_ + AttemptLink::kKeyByte, records, [this](AttemptReport& report) { inspect_state(report); }),
       parked_envelopes_(context.shard, key_prefix_, records) {
+  if (has_active_backup(id)) {
+    link_.set_lag_throttle(context.lag_throttle);
+  }
   if (records.empty()) {
     execution_ = std::make_unique<Execution>(*this, records, std::span<const Message>());
     return;
   }
-  if (ReplayPlan plan(key_prefix_, records, list_sent_messages()); plan.is_complete()) {
+  if (ReplayPlan plan(key_prefix_, records, list_sent_messages(),
+                      has_active_backup(id) && !NEAP_HAS_DEFECT("inherited_log_trusted") ? &repeated_log : nullptr);
+      plan.is_complete()) {
     resume_execution(plan);
   } else {
     replay_ = std::make_unique<AttemptReplay>(context.dispatcher, link_, std::move(plan), [this] { finish_replay(); });
@@ -81,6 +94,7 @@ void ShardAttempt::resume_execution(ReplayPlan& plan) {
     message = plan.resolve_references(std::move(message));
   }
   execution_ = std::make_unique<Execution>(*this, plan.take_records(), sent_messages);
+  handle_confirmations();
   for (auto& [sender, envelope] : parked_envelopes_.take_entries()) {
     handle_envelope(sender, std::move(envelope));
   }
@@ -99,6 +113,30 @@ void ShardAttempt::handle_probe(const AttemptProbe& probe) {
     halt_state_ = HaltState::kAuditing;
   }
   link_.send_report(probe.probe_id);
+}
+
+void ShardAttempt::handle_confirmations() {
+  if (is_replaying() || !has_active_backup(link_.get_id())) {
+    return;
+  }
+  std::optional<std::pair<TaskPosition, TaskPosition>> positions;
+  for (const ShardConfirmation& confirmation : context_.confirmations) {
+    const auto entry = confirmation.find(link_.get_id());
+    const TaskPosition position = entry != confirmation.end() ? entry->second.position : TaskPosition();
+    const auto [fastest, slowest] = positions.value_or(std::pair(position, position));
+    positions = {std::max(fastest, position), std::min(slowest, position)};
+    if (entry != confirmation.end() && !entry->second.error.empty()) {
+      link_.fail_program(entry->second.error);
+    }
+  }
+  LineageLog& lineage = execution_->lineage;
+  const bool was_confirmed = lineage.is_confirmed();
+  const auto [fastest, slowest] = positions.value_or(std::pair<TaskPosition, TaskPosition>());
+  lineage.set_follower_positions(fastest, slowest);
+  recorder_.handle_confirmation(lineage);
+  if (!was_confirmed && lineage.is_confirmed()) {
+    execution_->schedule_report();
+  }
 }
 
 void ShardAttempt::advance_halt() {
@@ -141,6 +179,10 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
   if (report.probe_id != 0) {
     execution_->runner.describe_runs(report.details);
     graph.describe_waiting_frames(report.details);
+    if (!execution_->lineage.is_confirmed()) {
+      report.details.push_back(fmt::format("the backup of shard {} has yet to repeat {} tasks", context_.shard.get_id(),
+                                           execution_->lineage.get_window()->get_unrepeated_count()));
+    }
     *report.item_balance = report.frame_count == 0 ? graph.get_ledger().compute_item_balance(graph.get_items()) : 0;
   }
   if (report.frame_count == 0) {
@@ -163,7 +205,7 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
 Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
   parked_envelopes_.collect_changes(mutations);  // A handled envelope exposes the link, so its effects follow.
   if (is_replaying() || (context_.policy.may_defer && !link_.is_exposed() && !recorder_.needs_batch() &&
-                         execution_->batch_pacer.defer_batch())) {
+                         !has_active_backup(link_.get_id()) && execution_->batch_pacer.defer_batch())) {
     return {};
   }
   auto& [graph, lineage, required_audits, runner, batch_pacer] = *execution_;

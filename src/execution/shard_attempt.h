@@ -6,17 +6,20 @@
 #include "execution/lineage/attempt_replay.h"
 #include "execution/lineage/parked_envelopes.h"
 #include "memory/record_key.h"
+#include "program/run_role.h"
 
 namespace neap {
 
 inline constexpr const char* kAttemptKeyPrefix = "a";
+inline constexpr size_t kAttemptKeyBytes = 1 + sizeof(AttemptId);
 
 inline std::string make_attempt_key_prefix(const AttemptId& id) { return make_record_key(kAttemptKeyPrefix, id); }
 
-inline bool is_lineage_body_key(std::string_view key) {
-  constexpr size_t kTableOffset = 1 + sizeof(AttemptId);
-  return key.starts_with(kAttemptKeyPrefix) && key.size() > kTableOffset && key[kTableOffset] == kBodyKeyByte;
+inline bool is_attempt_table_key(std::string_view key, char table) {
+  return key.starts_with(kAttemptKeyPrefix) && key.size() > kAttemptKeyBytes && key[kAttemptKeyBytes] == table;
 }
+
+inline bool is_lineage_body_key(std::string_view key) { return is_attempt_table_key(key, kBodyKeyByte); }
 
 /// What a batch may omit.
 struct BatchPolicy {
@@ -36,10 +39,14 @@ class ShardAttempt {
     ItemSpace& shared_items;
     const BatchPolicy& policy;
     CheckpointStore* checkpoint_store;
+    LagThrottle& lag_throttle;
+    const std::vector<ShardConfirmation>& confirmations;  ///< One for each follower.
   };
 
   /// Restores the attempt from those of `records` that are under `key_prefix`. A new attempt has empty `records`.
-  ShardAttempt(const Context& context, const AttemptId& id, std::string key_prefix, const RecordMap& records);
+  /// `repeated_log` is what this site has computed as the attempt's active backup.
+  ShardAttempt(const Context& context, const AttemptId& id, std::string key_prefix, const RecordMap& records,
+               const RepeatedLog& repeated_log);
 
   AttemptLink& get_link() { return link_; }
   PartRecorder& get_recorder() { return recorder_; }
@@ -49,16 +56,20 @@ class ShardAttempt {
   size_t get_coupled_backlog_count() const {
     return execution_ && execution_->graph.is_coupled() ? execution_->runner.get_backlog_count() : 0;
   }
-  bool has_unfinished_flush() const { return execution_ && execution_->lineage.has_unfinished_flush(); }
-  uint64_t get_sent_bytes() const { return execution_ ? execution_->lineage.get_sent_bytes() : 0; }
+  /// Returns whether a move of the shard needs a flush. An active backup has the bodies already.
+  bool is_flushed_before_move() const { return execution_ && !has_active_backup(link_.get_id()); }
+  bool has_unfinished_flush() const { return is_flushed_before_move() && execution_->lineage.has_unfinished_flush(); }
+  uint64_t get_sent_bytes() const { return is_flushed_before_move() ? execution_->lineage.get_sent_bytes() : 0; }
   bool has_awaited_bodies() const { return replay_ && replay_->get_plan().has_awaited_bodies(); }
   void supply_body(const std::string& key, const Message& value) { replay_->supply_body(key, value); }
   /// Returns null during a replay.
-  LineageLog* find_lineage() { return execution_ ? &execution_->lineage : nullptr; }
+  LineageLog* find_lineage() const { return execution_ ? &execution_->lineage : nullptr; }
 
   bool can_handle_envelope() const { return !parked_envelopes_.is_full(); }
   void handle_envelope(ShardId sender, AttemptEnvelope envelope);
   void handle_probe(const AttemptProbe& probe);
+  /// To be called when Context::confirmations has changed.
+  void handle_confirmations();
   /// Must not be called during a replay.
   void handle_preview(const AttemptMessage& message) { execution_->graph.handle_preview(message); }
   /// Returns whether the next batch has tokens whose receivers would wait for its `save_time`.

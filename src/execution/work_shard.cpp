@@ -15,7 +15,8 @@ constexpr size_t kMinDilatedBacklogCount = 3;  ///< For each worker.
 }  // namespace
 
 WorkShard::WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters,
-                     CheckpointStore* checkpoint_store, Shard& shard, const RecordMap& records)
+                     CheckpointStore* checkpoint_store, Shard& shard, const RecordMap& records,
+                     const RepeatedLogs& repeated_logs)
     : services_(services),
       dispatcher_(dispatcher),
       counters_(counters),
@@ -33,7 +34,8 @@ WorkShard::WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, Engin
   policy_ = select_batch_policy();
   for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
     if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id)) {
-      add_attempt(id, records);
+      const auto log = repeated_logs.find(id);
+      log != repeated_logs.end() ? add_attempt(id, records, log->second) : add_attempt(id, records);
     }
   }
   update_shared_items();
@@ -53,11 +55,44 @@ void WorkShard::handle_view_change() {
       end_attempt(id);
     }
   }
+  update_repair_state();
 }
 
-ShardAttempt& WorkShard::add_attempt(const AttemptId& id, const RecordMap& records) {
-  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items(), policy_, checkpoint_store_};
-  return attempts_.try_emplace(id, context, id, make_attempt_key_prefix(id), records).first->second;
+void WorkShard::update_repair_state() {
+  const auto can_repeat = [this](const FollowerReport& report) {
+    return report.is_copy_complete && is_working_site(services_.membership.get_view(), report.site);
+  };
+  lag_throttle_.set_repairing(follower_reports_.empty() || !std::ranges::all_of(follower_reports_, can_repeat));
+}
+
+void WorkShard::handle_confirmations(std::span<const FollowerReport> reports) {
+  follower_reports_.assign(reports.begin(), reports.end());
+  confirmations_.clear();
+  for (const FollowerReport& report : reports) {
+    confirmations_.push_back(report.confirmation && report.confirmation->is_intact()
+                                 ? decode<ShardConfirmation>(*report.confirmation)
+                                 : ShardConfirmation());
+  }
+  for (auto& [id, attempt] : attempts_) {
+    attempt.handle_confirmations();
+  }
+  update_repair_state();
+}
+
+bool WorkShard::is_value_derived(const std::string& key) const {
+  const auto attempt = is_lineage_body_key(key) ? attempts_.find(read_key_part<AttemptId>(key, 1)) : attempts_.end();
+  const LineageLog* lineage = attempt != attempts_.end() ? attempt->second.find_lineage() : nullptr;
+  return lineage != nullptr && lineage->is_derived_by_followers(read_key_part<BodyId>(key, kAttemptKeyBytes + 1));
+}
+
+bool WorkShard::may_borrow_bodies() const {
+  return std::ranges::none_of(std::views::keys(attempts_), has_active_backup);
+}
+
+ShardAttempt& WorkShard::add_attempt(const AttemptId& id, const RecordMap& records, const RepeatedLog& repeated_log) {
+  const ShardAttempt::Context context{services_, dispatcher_,       shard_,        get_shared_items(),
+                                      policy_,   checkpoint_store_, lag_throttle_, confirmations_};
+  return attempts_.try_emplace(id, context, id, make_attempt_key_prefix(id), records, repeated_log).first->second;
 }
 
 ShardAttempt* WorkShard::find_attempt(const AttemptId& id) {
@@ -144,7 +179,8 @@ bool WorkShard::is_replaying() const {
 
 bool WorkShard::is_delaying_move() const {
   // The next primary would repeat a replay from its start.
-  return is_awaiting_receipts_ || (!attempts_.empty() && dispatcher_.is_evacuating()) ||
+  return is_awaiting_receipts_ ||
+         (dispatcher_.is_evacuating() && !std::ranges::all_of(std::views::keys(attempts_), has_active_backup)) ||
          (is_replaying() && dispatcher_.get_worker_count() > 0) ||
          std::ranges::any_of(std::views::values(attempts_), &ShardAttempt::is_storing_urgent_part) ||
          (policy_.lineage_mode == LineageLog::Mode::kMoving &&

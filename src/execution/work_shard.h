@@ -14,7 +14,8 @@ namespace neap {
 class WorkShard : public StateMachine {
  public:
   WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters,
-            CheckpointStore* checkpoint_store, Shard& shard, const RecordMap& records);
+            CheckpointStore* checkpoint_store, Shard& shard, const RecordMap& records,
+            const RepeatedLogs& repeated_logs = {});
 
   void collect_changes(std::vector<Mutation>& mutations) override;
   void handle_batch_cut() override;
@@ -28,6 +29,9 @@ class WorkShard : public StateMachine {
   std::optional<Message> make_stub(const Message& message) override;
   std::optional<Message> restore_message(const Message& stub) override;
   void release_stub(const Message& stub) override;
+  void handle_confirmations(std::span<const FollowerReport> reports) override;
+  bool is_value_derived(const std::string& key) const override;
+  bool may_borrow_bodies() const override;
   void supply_value(const std::string& key, const Message& value) override;
   std::string get_awaited_prefix() override;
 
@@ -36,10 +40,12 @@ class WorkShard : public StateMachine {
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
 
  private:
-  ShardAttempt& add_attempt(const AttemptId& id, const RecordMap& records);
+  ShardAttempt& add_attempt(const AttemptId& id, const RecordMap& records, const RepeatedLog& repeated_log = {});
   ShardAttempt* find_attempt(const AttemptId& id);
   bool is_replaying() const;
   BatchPolicy select_batch_policy() const;
+  /// Tells `lag_throttle_` whether a follower cannot repeat tasks now.
+  void update_repair_state();
   /// Returns how long a dilated site with a backlog of tiles waits, so that several tasks share a batch and its
   /// packets.
   Duration compute_dilation_delay() const;
@@ -64,6 +70,9 @@ class WorkShard : public StateMachine {
   RecordJournal journal_;
   TombstoneSet ended_attempts_;
   SharedItems shared_items_;
+  LagThrottle lag_throttle_{services_.platform.loop, dispatcher_.get_executor().get_worker_count()};
+  std::vector<FollowerReport> follower_reports_;
+  std::vector<ShardConfirmation> confirmations_;  ///< Decoded from `follower_reports_`.
   std::map<AttemptId, ShardAttempt> attempts_;
   PartLoader loader_;
   BatchPolicy policy_;  ///< Of the last batch.

@@ -34,6 +34,7 @@ bool add_parameter(std::string_view name, Value& value, std::type_identity_t<Val
   inline type name = default_value;                                 \
   [[maybe_unused]] const bool is_added_##name = add_parameter(#name, name, minimum, maximum)
 
+#include "parameters/active_backups.h"
 #include "parameters/batches.h"
 #include "parameters/body_store.h"
 #include "parameters/checkpoints.h"

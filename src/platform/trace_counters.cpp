@@ -48,6 +48,10 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "fetched_loan_bytes",
     "replicated_loan_bytes",
     "flushed_bytes",
+    // Active backups.
+    "confirmed_bytes",
+    "repeated_task_count",
+    "repeated_time_ns",
 });
 
 }  // namespace

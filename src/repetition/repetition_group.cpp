@@ -1,6 +1,7 @@
 #include "repetition/repetition_group.h"
 
 #include "base/assert.h"
+#include "base/injected_defect.h"
 #include "repetition/repetition_queue.h"
 
 namespace neap {
@@ -92,6 +93,9 @@ void RepetitionGroup::finish_repetition(uint64_t index, RepetitionOutcome outcom
   Entry entry = std::move(entries_.extract(index).mapped());
   NEAP_ASSERT(entry.missing_body_count == 0 && !ready_indexes_.contains(index));
   outcome.repetition = std::move(entry.repetition);
+  if (NEAP_HAS_DEFECT("uncompared_repetition") && outcome.digest != kNoDigest) {
+    outcome.digest = outcome.repetition.expected_digest;
+  }
   max_thread_count_ = std::max<size_t>(max_thread_count_, outcome.result.useful_thread_count);
   if (BodyId id = outcome.repetition.first_output_id; id != 0 && outcome.is_match()) {
     for (const Buffer* output : list_output_bodies(outcome.result)) {

@@ -45,8 +45,15 @@ bool Borrower::is_suitable(const ProcessId& lender) const {
   const SiteInfo* remote = view.find_site(lender.site);
   return local != nullptr && backup != nullptr && remote != nullptr && remote != local && remote->process == lender &&
          may_send_bodies(view, *remote) && (remote->zone != local->zone || backup->zone == local->zone) &&
-         (remote->get_host() != local->get_host() || backup->get_host() == local->get_host()) &&
+         (remote->get_host() != local->get_host() || backup->get_host() == local->get_host()) && is_enabled_ &&
          !platform_.trade_offs.replicates_received_bodies;
+}
+
+void Borrower::set_enabled(bool is_enabled) {
+  if (std::exchange(is_enabled_, is_enabled) && !is_enabled) {
+    offers_.clear();
+    update_timer_.start({}, [this] { update_lenders(); });
+  }
 }
 
 bool Borrower::may_keep_loans(const ProcessId& lender) const {

@@ -41,6 +41,9 @@ class Borrower {
   /// Takes steps 1, 5 and 6 if they are due. Call it after each view.
   void update_lenders();
 
+  /// While it is disabled, the shard accepts no offer, and replicates the values that it has borrowed.
+  void set_enabled(bool is_enabled);
+
   /// Returns whether the next batch would hold a placeholder for `body`.
   bool is_offered(const Buffer& body) const { return offers_.contains(make_address(body)); }
   /// Appends the values that are replicated now. They must precede the batch's other mutations.
@@ -100,6 +103,8 @@ class Borrower {
   uint64_t recent_generation_ = 0;
   std::optional<uint64_t> expired_generation_;
   Timer age_timer_{platform_.loop};
+  bool is_enabled_ = true;
+  Timer update_timer_{platform_.loop};
 };
 
 }  // namespace neap::replication

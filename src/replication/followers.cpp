@@ -154,6 +154,26 @@ bool Followers::is_swap_due() const {
          is_backup_next_primary();
 }
 
+std::optional<std::vector<FollowerReport>> Followers::take_reports(bool has_new_confirmation) {
+  // A candidate that is full may stay unopened for a long time.
+  const std::array streams{backup_.get(), candidate_ && candidate_->is_open() ? candidate_.get() : nullptr};
+  decltype(reported_streams_) states;
+  std::ranges::transform(streams, states.begin(), [](const LogSender* stream) {
+    return std::pair(stream != nullptr ? stream->get_stream_id() : 0, stream != nullptr && stream->get_held_batch());
+  });
+  if (std::exchange(reported_streams_, states) == states && !has_new_confirmation) {
+    return std::nullopt;
+  }
+  std::vector<FollowerReport> reports;
+  for (const LogSender* stream : streams) {
+    if (stream != nullptr) {
+      reports.push_back(
+          {stream->get_follower().site, stream->get_held_batch().has_value(), stream->get_confirmation()});
+    }
+  }
+  return reports;
+}
+
 LogSender* Followers::find_stream(const ProcessId& follower, uint64_t stream_id) const {
   for (LogSender* stream : get_streams()) {
     if (stream != nullptr && stream->get_follower() == follower && stream->get_stream_id() == stream_id) {

@@ -42,6 +42,10 @@ class Followers {
   /// Returns whether the next step towards the targets is to swap roles with the backup.
   bool is_swap_due() const;
 
+  /// Returns the argument of StateMachine::handle_confirmations(), unless it can differ from that of the last call only
+  /// in the contents of a confirmation and `has_new_confirmation` is false.
+  std::optional<std::vector<FollowerReport>> take_reports(bool has_new_confirmation);
+
   /// Returns nullptr if the stream is closed.
   LogSender* find_stream(const ProcessId& follower, uint64_t stream_id) const;
   void handle_interruption(SiteId peer);
@@ -62,6 +66,9 @@ class Followers {
   std::unique_ptr<LogSender> backup_;
   std::unique_ptr<LogSender> candidate_;
   CandidateState candidate_state_ = CandidateState::kCatchingUp;
+  /// For the backup and the candidate at the last take_reports(): the stream's id or 0, and whether the copy was
+  /// complete.
+  std::array<std::pair<uint64_t, bool>, 2> reported_streams_{};
   StandbyRefresher standby_{context_, store_};
 };
 

@@ -14,10 +14,11 @@ constexpr size_t kMaxHeldVersionCount = size_t{4} << 20;
 
 }  // namespace
 
-LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, const ProcessId& primary,
-                         const OpenLog& request, VersionedRecords prefetched_records)
+LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, StateMachineFactory& factory,
+                         const ProcessId& primary, const OpenLog& request, VersionedRecords prefetched_records)
     : context_(context),
       store_(store),
+      factory_(factory),
       primary_(primary),
       stream_id_(request.stream_id),
       // The primary may have forgotten a loan, as this copy does below, so it must confirm each placeholder.
@@ -25,6 +26,33 @@ LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, const
       prefetched_records_(needs_snapshot_ ? std::move(prefetched_records) : VersionedRecords()) {
   // Another primary now decides when they are released.
   store.forget_loans([](const LoanId& /*loan*/) { return true; });
+  if (!needs_snapshot_) {
+    start_machine();
+  }
+}
+
+void LogReceiver::start_machine() {
+  if (context_.get_config().kind == ShardKind::kRecomputable && !store_.has_missing_values()) {
+    machine_ = factory_.create_follower_machine(*this);
+  }
+}
+
+void LogReceiver::send_confirmation(Message confirmation) {
+  context_.send_payload(primary_.site, context_.get_id(), Priority::kControl,
+                        Confirmation{stream_id_, std::move(confirmation)});
+}
+
+bool LogReceiver::insert_derived_values(LogPart& part) const {
+  for (Change& change : part.changes) {
+    if (change.value_state == ValueState::kDerived) {
+      std::optional<Message> value = machine_ ? machine_->find_derived_value(change.mutation.key) : std::nullopt;
+      if (!value) {
+        return false;
+      }
+      change.mutation.value = *std::move(value);
+    }
+  }
+  return true;
 }
 
 void LogReceiver::send_opened() const {
@@ -56,7 +84,7 @@ bool LogReceiver::handle_segment(const LogSegment& message) noexcept {
   }
   for (const Message& entry : entries) {
     auto part = decode<LogPart>(entry);
-    if (!bodies_.resolve_references(part)) {
+    if (!bodies_.resolve_references(part) || !insert_derived_values(part)) {
       return false;
     }
     if (needs_snapshot_) {
@@ -92,8 +120,18 @@ void LogReceiver::apply_batch_part(LogPart part) {
     if (context_.get_config().kind == ShardKind::kRecomputable && store_.is_complete_at(*part.position)) {
       partial_batch_.clear();  // It supplies missing values that the predecessor has supplied meanwhile.
     }
+    for (const Change& change : machine_ ? partial_batch_ : std::span<const Change>()) {
+      if (change.value_state != ValueState::kMissing) {
+        machine_->handle_mutation(change.mutation);
+      }
+    }
     store_.apply_batch(std::exchange(partial_batch_, {}), *part.position);
     mark_copy_shared();
+    if (machine_) {
+      machine_->handle_batch_applied();
+    } else {
+      start_machine();
+    }
     context_.get_platform().reach_fault_point("replication.batch_applied");
   } else {
     context_.get_platform().reach_fault_point("replication.batch_part_received");
@@ -112,6 +150,7 @@ void LogReceiver::apply_snapshot_part(LogPart part) {
     mark_copy_shared();
     needs_snapshot_ = false;
     prefetched_records_.clear();
+    start_machine();
     ++context_.get_counters().catch_up_count;
     context_.get_platform().reach_fault_point("replication.snapshot_installed");
   } else {

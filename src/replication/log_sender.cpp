@@ -18,6 +18,7 @@ void LogSender::open_stream() {
   stream_id_ = context_.allocate_stream_id();
   open_position_ = store_.get_position().value_or(LogPosition{});
   applied_batch_.reset();
+  confirmation_.reset();
   has_dropped_batches_ = false;
   is_in_snapshot_ = false;
   catch_up_.reset();
@@ -169,6 +170,10 @@ void LogSender::append_part(std::span<const Change> changes, const std::optional
   encoder(cereal::make_size_tag(changes.size()));
   for (uint32_t change_index = 0; change_index < changes.size(); ++change_index) {
     const Change& change = changes[change_index];
+    if (change.value_state == ValueState::kDerived) {
+      encoder(Change{{Mutation::Kind::kPut, change.mutation.key}, change.version, ValueState::kDerived});
+      continue;
+    }
     std::optional<Change> reduced_change;
     for (uint32_t index = 0; index < change.mutation.value.attachments.size(); ++index) {
       if (BodyHandle body = bodies_->find_held_body(change.mutation.value.attachments[index])) {

@@ -32,6 +32,10 @@ class LogSender {
   /// Returns the size of the unacknowledged entries.
   size_t get_backlog_bytes() const { return window_->get_queued_bytes(); }
 
+  /// Returns the last confirmation of this stream (see follower_machine.h).
+  const std::optional<Message>& get_confirmation() const { return confirmation_; }
+  void handle_confirmation(const Confirmation& confirmation) { confirmation_ = confirmation.contents; }
+
   /// Lets a snapshot end while the follower lacks shared records (see replica_store.h). It has no effect once the
   /// follower has held a complete copy, since a proposal may rely on that.
   void allow_incomplete_copy();
@@ -83,6 +87,7 @@ class LogSender {
   bool is_incomplete_copy_allowed_ = false;
   std::optional<uint64_t> applied_batch_;
   bool is_follower_complete_ = false;
+  std::optional<Message> confirmation_;
 };
 
 }  // namespace neap::replication

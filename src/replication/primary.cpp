@@ -107,13 +107,18 @@ void Primary::cut_batch() {
   std::vector<Change> changes;
   changes.reserve(mutations.size());
   for (Mutation& mutation : mutations) {
-    changes.push_back({std::move(mutation), next_version_++});
+    const bool is_derived = !mutation.value.attachments.empty() && state_machine_->is_value_derived(mutation.key);
+    changes.push_back({std::move(mutation), next_version_++, is_derived ? ValueState::kDerived : ValueState::kPresent});
   }
+  borrower_.set_enabled(state_machine_->may_borrow_bodies());
   const std::vector<Change> borrowed_changes = borrower_.insert_placeholders(changes);
   if (!inbox_.has_waiting_packets()) {
     borrower_.discard_offers();
   }
-  if (!std::ranges::all_of(changes, [](const Change& change) { return change.mutation.value.is_intact(); })) {
+  // A derived value is not sent, and whoever reads it later verifies it.
+  if (!std::ranges::all_of(changes, [](const Change& change) {
+        return change.value_state == ValueState::kDerived || change.mutation.value.is_intact();
+      })) {
     context_.report_damage("a value of the next batch");
     return;
   }
@@ -164,8 +169,15 @@ void Primary::advance_pipeline() {
     }
     advance_swap();
   }
+  report_followers(/*has_new_confirmation=*/false);
   stagings_.schedule_advance();
   update_scheduler();
+}
+
+void Primary::report_followers(bool has_new_confirmation) {
+  if (const auto reports = is_stopped() ? std::nullopt : followers_.take_reports(has_new_confirmation)) {
+    state_machine_->handle_confirmations(*reports);
+  }
 }
 
 void Primary::release_saved_batches() {
@@ -255,6 +267,12 @@ void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
                    if (LogSender* stream = followers_.find_stream(sender, receipt.stream_id)) {
                      stream->handle_receipt(receipt);
                      advance_pipeline();
+                   }
+                 },
+                 [&](const Confirmation& confirmation) {
+                   if (LogSender* stream = followers_.find_stream(sender, confirmation.stream_id)) {
+                     stream->handle_confirmation(confirmation);
+                     report_followers(/*has_new_confirmation=*/true);
                    }
                  },
                  [&](const PacketPreview& preview) {

@@ -30,11 +30,12 @@ struct LoanId {
 
 using StoredLoan = std::pair<LoanId, Buffer>;
 
-/// Whether a kPut carries its value. Only a snapshot or a placeholder omits it.
+/// Whether a kPut carries its value. Only a snapshot, a placeholder or a derived value omits it.
 enum class ValueState : uint8_t {
   kPresent,
   kRetained,  ///< The follower holds this version.
   kMissing,   ///< A later change supplies or replaces it. In a placeholder, an encoded LoanId stands for it.
+  kDerived,   ///< The follower has computed it (see follower_machine.h).
 };
 
 struct Change {
@@ -45,7 +46,8 @@ struct Change {
 
   size_t estimate_encoded_bytes() const {
     constexpr size_t kFixedBytes = 22;
-    return kFixedBytes + mutation.key.size() + mutation.value.get_byte_count();
+    return kFixedBytes + mutation.key.size() +
+           (value_state == ValueState::kDerived ? 0 : mutation.value.get_byte_count());
   }
 };
 
@@ -102,6 +104,12 @@ struct LogReceipt {
   /// Empty if the follower has closed the stream.
   std::optional<Receipt> receipt;
   bool is_body_stream = false;
+};
+
+/// See follower_machine.h.
+struct Confirmation {
+  uint64_t stream_id = 0;
+  Message contents;
 };
 
 /// An entry of a channel, and the record of one.
@@ -208,7 +216,7 @@ struct PrefetchReply {
 
 using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport,
                              ValueRequest, ValueReply, PrefetchRequest, PrefetchReply, LoanQuery, LoanReport,
-                             LoanNotice, PacketPreview, PushedBody, PushReceipt>;
+                             LoanNotice, PacketPreview, PushedBody, PushReceipt, Confirmation>;
 
 struct Envelope {
   /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.

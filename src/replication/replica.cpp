@@ -27,9 +27,8 @@ void Replica::handle_view_change(const ViewChange& change) {
   context_.set_config(config);
   store_.set_durable(config.kind != ShardKind::kRecomputable);
 
-  if (receiver_ && receiver_->get_primary() != config.primary) {
-    receiver_.reset();
-  }
+  // It lasts until the end of this function, since a new primary may take over what its machine has computed.
+  const auto closed_receiver = receiver_ && receiver_->get_primary() != config.primary ? std::move(receiver_) : nullptr;
   if (config.primary == local || config.backup == local) {
     if (config.epoch == 0) {
       store_.apply_batch({}, {});
@@ -205,7 +204,8 @@ void Replica::handle_open_request(const ProcessId& sender, const OpenLog& reques
     if (!store_.is_complete_at(request.position) && should_postpone_snapshot()) {
       return;  // The sender repeats the request.
     }
-    receiver_ = std::make_unique<LogReceiver>(context_, store_, sender, request, prefetcher_.take_records());
+    receiver_.reset();  // A shard has at most one FollowerMachine.
+    receiver_ = std::make_unique<LogReceiver>(context_, store_, factory_, sender, request, prefetcher_.take_records());
   }
   promised_epoch_ = config.epoch;
   receiver_->send_opened();
@@ -240,6 +240,7 @@ void Replica::handle_interruption(SiteId peer) {
 }
 
 void Replica::close() {
+  receiver_.reset();
   if (primary_) {
     primary_->stop_state_machine();
   }

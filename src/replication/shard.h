@@ -40,6 +40,16 @@ using RecordMap = absl::btree_map<std::string, Message>;
 /// bodies. Whoever uses a body verifies it.
 bool is_decodable(const Message& value);
 
+class FollowedShard;
+class FollowerMachine;
+
+/// What the primary knows of one follower's machine (see follower_machine.h).
+struct FollowerReport {
+  SiteId site = kNoSite;
+  bool is_copy_complete = false;
+  std::optional<Message> confirmation;  ///< The last one of the follower's present stream.
+};
+
 /// The handle of a Shard::stage_changes() call. Destroy it inside the collect_changes() call that reports the
 /// mutations, or at any other time to cancel. The staged buffers are released after the current event loop callback. It
 /// must not outlive the StateMachine.
@@ -143,6 +153,13 @@ class StateMachine {
   /// Announces that the next batch erases `stub`.
   virtual void release_stub(const Message& /*stub*/) {}
 
+  /// Called whenever `reports` changes. It has an entry for the backup, and one for a candidate whose stream is open.
+  virtual void handle_confirmations(std::span<const FollowerReport> /*reports*/) {}
+  /// Called after collect_changes(). Returns whether every follower has derived the value that it put under `key`.
+  virtual bool is_value_derived(const std::string& /*key*/) const { return false; }
+  /// Returns false while the followers need the received bodies themselves, so that the shard takes no loans.
+  virtual bool may_borrow_bodies() const { return true; }
+
   /// Supplies the value of a record that was restored without it. No batch is cut before the last one.
   virtual void supply_value(const std::string& /*key*/, const Message& /*value*/) {}
   /// Returns the key prefix of the values that should be supplied first.
@@ -157,6 +174,9 @@ class StateMachineFactory {
   virtual std::unique_ptr<StateMachine> restore_state_machine(Shard& shard, const RecordMap& records) = 0;
   /// Returns whether the record under `key` may be restored with an empty value: see StateMachine::supply_value().
   virtual bool is_value_deferrable(std::string_view /*key*/) const { return false; }
+  /// Returns the machine that follows the present records of `shard`, or null. If the follower becomes the primary, the
+  /// machine still exists during restore_state_machine().
+  virtual std::unique_ptr<FollowerMachine> create_follower_machine(FollowedShard& shard);
 };
 
 }  // namespace neap

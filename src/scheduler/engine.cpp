@@ -7,6 +7,7 @@
 #include "catalog/gateway.h"
 #include "execution/checking/shard_checking_executor.h"
 #include "execution/work_shard.h"
+#include "execution/work_shard_follower.h"
 #include "membership/program_homes.h"
 #include "program/salvage.h"
 #include "replication/shard_reset.h"
@@ -39,6 +40,23 @@ class HostedMachine final : public Machine {
   Callback on_destroyed;
   /// They turn the shard's records into those from which the machine was restored.
   std::vector<Mutation> initial_mutations;
+};
+
+/// A follower machine that is listed in `machines` for as long as it exists.
+class HostedFollower final : public WorkShardFollower {
+ public:
+  HostedFollower(Platform& platform, TaskDispatcher& dispatcher, FollowedShard& shard,
+                 std::map<ShardId, const WorkShardFollower*>& machines)
+      : WorkShardFollower(platform, dispatcher, shard), machines_(machines), id_(shard.get_id()) {
+    machines_[id_] = this;
+  }
+  HostedFollower(const HostedFollower&) = delete;
+  HostedFollower& operator=(const HostedFollower&) = delete;
+  ~HostedFollower() override { machines_.erase(id_); }
+
+ private:
+  std::map<ShardId, const WorkShardFollower*>& machines_;
+  ShardId id_;
 };
 
 class SiteEngine final : public Engine {
@@ -131,8 +149,15 @@ class SiteEngine final : public Engine {
       machine->initial_mutations = salvage_work_shard(memory_, shard, records);
       return machine;
     }
+    const auto follower = followers_.find(shard.get_id());
+    const RepeatedLogs repeated_logs =
+        follower != followers_.end() ? follower->second->get_repeated_logs() : RepeatedLogs();
     return host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, checkpoint_store_, shard,
-                        records);
+                        records, repeated_logs);
+  }
+
+  std::unique_ptr<FollowerMachine> create_follower_machine(FollowedShard& shard) override {
+    return std::make_unique<HostedFollower>(memory_.platform, dispatcher_, shard, followers_);
   }
 
   bool is_value_deferrable(std::string_view key) const override { return is_lineage_body_key(key); }
@@ -279,6 +304,7 @@ class SiteEngine final : public Engine {
   EngineCounters counters_;
   std::map<ShardId, CatalogShard*> catalog_shards_;
   std::map<ShardId, WorkShard*> work_shards_;
+  std::map<ShardId, const WorkShardFollower*> followers_;
   size_t lost_shard_count_ = 0;
   CatalogRequester send_request_ = std::bind_front(&SiteEngine::submit_request, this);
   ShardCheckingExecutor checking_executor_;

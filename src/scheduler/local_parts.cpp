@@ -1,5 +1,6 @@
 #include "scheduler/local_parts.h"
 
+#include "program/run_role.h"
 #include "scheduler/site_load.h"
 
 namespace neap {
@@ -13,7 +14,9 @@ constexpr size_t kMaxPartLoadCount = 12;
 }  // namespace
 
 bool LocalParts::is_plannable(const FrameRunner& runner) const {
-  return !runner.get_link().has_failed() && !is_dormant(runner, platform_.loop.get_time());
+  // An active backup has the anchors already, so a leaver hands over its whole shard instead.
+  const bool awaits_swap = dispatcher_.is_evacuating() && has_active_backup(runner.get_link().get_id());
+  return !awaits_swap && !runner.get_link().has_failed() && !is_dormant(runner, platform_.loop.get_time());
 }
 
 std::vector<FrameRunner*> LocalParts::list_runners(const AttemptId& attempt) const {

@@ -55,6 +55,9 @@ void PartRecorder::prepare_batch(LineageLog& lineage) {
 void PartRecorder::finish_batch(const LineageLog& lineage) {
   if (std::exchange(is_cutting_, false)) {
     capture_records(lineage.get_bodies());
+    if (!lineage.is_confirmed() && !NEAP_HAS_DEFECT("unconfirmed_checkpoint")) {
+      capture_->unconfirmed_position = lineage.get_window()->get_last_position();
+    }
     capture_->is_requested = true;  // The catalog shard asks every shard that has a state.
     schedule_report({});
     link_.get_shard().resume_channels();
@@ -68,6 +71,14 @@ void PartRecorder::finish_batch(const LineageLog& lineage) {
         start_upload();
       }
     });
+  }
+}
+
+void PartRecorder::handle_confirmation(const LineageLog& lineage) {
+  if (capture_ && capture_->unconfirmed_position &&
+      lineage.get_window()->is_confirmed(*capture_->unconfirmed_position)) {
+    capture_->unconfirmed_position.reset();
+    schedule_report({});
   }
 }
 
@@ -144,7 +155,7 @@ void PartRecorder::handle_request(const CutRequest& request) {
 }
 
 void PartRecorder::schedule_report(Duration delay) {
-  if (!capture_->is_requested || report_timer_.is_pending()) {
+  if (!capture_->is_requested || capture_->unconfirmed_position || report_timer_.is_pending()) {
     return;
   }
   report_timer_.start(delay, [this] {
@@ -164,6 +175,7 @@ void PartRecorder::start_upload() {
                             [this] { start_upload(); });
     return;
   }
+  NEAP_ASSERT(!capture_->unconfirmed_position);
   CheckpointPart part = std::exchange(capture_->part, {});
   part.info = link_.get_info();
   part.site_filter = link_.get_site_filter();

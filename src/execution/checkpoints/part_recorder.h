@@ -5,6 +5,9 @@
 // bodies that the part holds. A marker waits in its channel for that batch. The upload waits for the flush, unless the
 // shard is being copied: the flush then queues behind all values of the shard.
 //
+// With an active backup, the shard reports a cut only once the tasks before it are confirmed (lineage/confirmation.h).
+// So no checkpoint holds the effects of a task that only one site has run.
+//
 // Only the number of the last cut is replicated. After a failover, the shard reports that cut as failed.
 #pragma once
 
@@ -36,6 +39,8 @@ class PartRecorder {
   /// To be called before the attempt's changes are collected for a batch, and after the batch is cut.
   void prepare_batch(LineageLog& lineage);
   void finish_batch(const LineageLog& lineage);
+  /// To be called when an active backup has confirmed tasks.
+  void handle_confirmation(const LineageLog& lineage);
 
  private:
   struct Capture {
@@ -49,6 +54,7 @@ class PartRecorder {
     bool is_complete = false;
     std::optional<uint64_t> awaited_generation;  ///< Until its flush is in a batch.
     bool is_flush_saved = true;
+    std::optional<TaskPosition> unconfirmed_position;  ///< Of the last task before the cut, until it is confirmed.
     CheckpointStore::Handle upload;
 
     bool has_state() const { return has_records || message_count > 0; }

@@ -2,6 +2,7 @@
 #include "base/assert.h"
 #include "execution/frames/frame_runner.h"
 #include "execution/task_dispatcher.h"
+#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -118,20 +119,33 @@ void FrameRunner::log_lineage(Run& run) {
   const Duration run_time(run.result.run_time_ns);
   // One preemption must not make a task ship its outputs.
   const Duration steady_time(run.result.anchor.steady_time_ns);
-  if (run.followers.empty() && !run.is_fused &&
-      lineage_.is_worth_logging(outputs, steady_time > Duration() ? std::min(steady_time, run_time) : run_time)) {
+  const bool is_required = has_active_backup(link_.get_id());
+  if (is_required ||
+      (run.followers.empty() && !run.is_fused &&
+       lineage_.is_worth_logging(outputs, steady_time > Duration() ? std::min(steady_time, run_time) : run_time))) {
     // The digest is that of the whole result.
     TaskResult whole_result;
     if (!run.remote_frees.empty()) {
       whole_result = run.result;
       whole_result.writes = run.original_writes;
     }
-    lineage_.log_task(copy_task_inputs(run), run.remote_frees.empty() ? run.result : whole_result, outputs,
-                      get_result_site(run));
+    const TaskResult& result = run.remote_frees.empty() ? run.result : whole_result;
+    if (lineage_.log_task(copy_task_inputs(run), result, outputs, get_result_site(run), link_.get_local_site()) ||
+        !is_required) {
+      return;
+    }
+    if (compute_result_digest(result) == kNoDigest) {
+      repair_value(link_, "a result");
+    } else {
+      link_.fail_program("the inputs of a task are too large for its backup to repeat it");
+    }
   }
 }
 
 void FrameRunner::sample_for_audit(Run& run) {
+  if (has_active_backup(link_.get_id())) {
+    return;
+  }
   const uint32_t microthread = run.frame.header.spec.microthread;
   const bool is_local = run.remote_site == kNoSite;
   const SiteId origin = get_result_site(run);

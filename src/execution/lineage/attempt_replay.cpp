@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "execution/task_dispatcher.h"
+#include "program/run_role.h"
 
 namespace neap {
 
@@ -17,6 +18,7 @@ AttemptReplay::AttemptReplay(TaskDispatcher& dispatcher, AttemptLink& link, Repl
               .microthread_names = link.get_info().microthread_names,
               .core_share = link.get_peak_core_share(),
               .peer_shards = link.get_peers(),
+              .avoids_origin = has_active_backup(link.get_id()),
               .must_copy_outputs = link.get_shard().has_recent_damage()},
              std::bind_front(&AttemptReplay::handle_outcome, this)) {
   plan_.start_replay(group_);
@@ -37,6 +39,11 @@ void AttemptReplay::inspect_state(AttemptReport& report) const {
 
 void AttemptReplay::handle_outcome(RepetitionOutcome outcome) {
   if (outcome.is_match()) {
+    // A follower on the origin's site counts this run as the second one.
+    if (has_active_backup(link_.get_id()) && outcome.site == outcome.repetition.origin &&
+        outcome.site != link_.get_local_site()) {
+      link_.fail_program("no second site can repeat a task");
+    }
     --remaining_count_;
     run_time_ += Duration(outcome.result.run_time_ns);
     link_.get_platform().reach_fault_point("lineage.task_replayed");

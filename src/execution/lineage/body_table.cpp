@@ -41,6 +41,7 @@ void BodyTable::release_bodies(std::span<const BodyId> ids) {
     }
     if (entry.state == State::kDerived) {
       derived_ids_.erase(id);
+      dropped_ids_.push_back(id);
       derived_bytes_ -= entry.body.size();
     } else if (entry.state == State::kCollected) {
       erased_ids_.push_back(id);

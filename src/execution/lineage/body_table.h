@@ -18,6 +18,7 @@ class BodyTable {
   /// Looks `body` up by its tag, and then by its address.
   std::optional<BodyId> find_body(const Buffer& body) const;
   const Buffer& get_body(BodyId id) const { return entries_.at(id).body; }
+  bool has_body(BodyId id) const { return entries_.contains(id); }
   State get_state(BodyId id) const { return entries_.at(id).state; }
   /// Adds a reference to body `id`, which is inserted in `initial_state` if it is new.
   void retain_body(BodyId id, const Buffer& body, State initial_state);
@@ -26,6 +27,8 @@ class BodyTable {
   /// Adds a reference to each derived body, and returns their ids.
   std::vector<BodyId> retain_derived_bodies();
   uint64_t get_derived_bytes() const { return derived_bytes_; }
+  /// Returns the derived bodies that have lost their last reference since the previous call.
+  std::vector<BodyId> take_dropped_ids() { return std::exchange(dropped_ids_, {}); }
   /// Gives a record to those of `ids` that are still derived.
   void save_bodies(std::span<const BodyId> ids);
 
@@ -50,6 +53,7 @@ class BodyTable {
   uint64_t derived_bytes_ = 0;
   std::vector<BodyId> uncollected_ids_;
   std::vector<BodyId> erased_ids_;
+  std::vector<BodyId> dropped_ids_;
 };
 
 }  // namespace neap

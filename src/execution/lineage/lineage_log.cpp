@@ -1,6 +1,7 @@
 #include "execution/lineage/lineage_log.h"
 
 #include "base/injected_defect.h"
+#include "parameters/active_backups.h"
 
 namespace neap {
 namespace {
@@ -14,20 +15,33 @@ constexpr size_t kMaxLoggedTaskBytes = size_t{4} << 20U;
 /// Tasks run on while a shard has no backup and cuts no batch. Past this size they are not logged until the next one.
 constexpr uint64_t kMaxUncollectedInputBytes = uint64_t{64} << 20U;
 
+/// The generations of an active backup are short, so a body that tasks have read is retained for at least this long.
+constexpr Duration kMinReadRetentionTime = std::chrono::seconds(10);
+
+/// Returns an upper bound for the size of `record` once its large attachments are references.
+uint64_t count_record_bytes(const Message& record, const SiteLimits& limits) {
+  uint64_t byte_count = record.header.size();
+  for (const Buffer& input : record.attachments) {
+    byte_count += std::min(input.size(), limits.min_body_bytes);
+  }
+  return byte_count;
+}
+
 bool is_rewritten(const ItemSnapshot& item) { return item.exists && is_write(item.access.mode); }
 
 }  // namespace
 
 LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records,
-                       std::span<const Message> sent_messages)
+                       std::span<const Message> sent_messages, LagThrottle* lag_throttle)
     : platform_(platform),
       shard_(shard),
       task_key_prefix_(key_prefix + kLoggedTaskKeyByte),
+      release_key_prefix_(key_prefix + kReleaseKeyByte),
       bodies_(key_prefix + kBodyKeyByte),
       next_id_(platform.loop.generate_random() / 2 + 1),
       age_timer_(platform.loop),
       staging_timer_(platform.loop) {
-  std::optional<uint64_t> oldest_number;
+  std::vector<LogKey> log_keys;
   for (const auto& [key, value] : select_records(records, key_prefix)) {
     const char table = key.at(key_prefix.size());
     if (table == kBodyKeyByte) {
@@ -35,9 +49,22 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
       bodies_.retain_body(body.get_tag(), body, State::kCollected);
       generation_.input_ids.push_back(body.get_tag());
     } else if (table == kLoggedTaskKeyByte) {
-      const uint64_t number = read_key_part<LogKey>(key, task_key_prefix_.size()).generation;
-      oldest_number = std::min(oldest_number.value_or(number), number);
-      generation_.number = std::max(generation_.number, number + 1);
+      log_keys.push_back(read_key_part<LogKey>(key, task_key_prefix_.size()));
+    }
+  }
+  std::ranges::sort(log_keys);
+  if (!log_keys.empty()) {
+    oldest_generation_number_ = log_keys.front().generation;
+    generation_.number = log_keys.back().generation + 1;
+  }
+  if (lag_throttle != nullptr) {
+    mode_ = Mode::kLogging;
+    window_.emplace(*lag_throttle);
+    for (const LogKey& key : log_keys) {
+      window_->add_task(key, 0);
+    }
+    if (NEAP_HAS_DEFECT("inherited_log_trusted")) {
+      window_->set_positions(window_->get_last_position(), window_->get_last_position());
     }
   }
   for (const auto& [key, value] : select_records(records, key_prefix)) {
@@ -56,8 +83,7 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
       }
     }
   }
-  oldest_generation_number_ = oldest_number.value_or(0);
-  generation_.is_overdue = oldest_number || !generation_.input_ids.empty();
+  generation_.is_overdue = !log_keys.empty() || !generation_.input_ids.empty();
   if (generation_.is_overdue) {
     shard_.mark_changed();
   }
@@ -71,34 +97,43 @@ bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run
              platform_.dilate_time(platform_.limits->flush_run_time_per_byte) * static_cast<int64_t>(output_bytes);
 }
 
-void LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, std::span<Buffer* const> outputs,
-                          SiteId origin) {
+bool LineageLog::reserve_input_budget(const TaskInputs& inputs, const Message& record, uint64_t new_bytes,
+                                      uint64_t output_bytes) {
   // The log retains inputs. A site that is short of memory accepts that only to avoid shipping an item in each round.
   if (platform_.is_under_memory_pressure() && std::ranges::none_of(inputs.task.items, is_rewritten) &&
       std::ranges::none_of(inputs.requested_items, is_rewritten)) {
-    return;
+    return false;
   }
-  const uint64_t result_digest = compute_result_digest(result);
-  if (result_digest == kNoDigest) {
-    return;
-  }
-  Message record = encode_task_inputs(inputs, result);
-
-  uint64_t new_bytes = record.header.size();
-  uint64_t record_bytes = record.header.size();
-  for (const Buffer& input : record.attachments) {
-    new_bytes += is_derivable(input) || bodies_.find_body(input) ? 0 : input.size();
-    record_bytes += std::min(input.size(), platform_.limits->min_body_bytes);
-  }
-  input_budget_ = std::min(input_budget_ + count_body_bytes(outputs) / 2, kMaxInputBudget);
-  if (new_bytes > input_budget_ || record_bytes > kMaxLoggedTaskBytes) {
-    return;
+  input_budget_ = std::min(input_budget_ + output_bytes / 2, kMaxInputBudget);
+  if (new_bytes > input_budget_ || count_record_bytes(record, *platform_.limits) > kMaxLoggedTaskBytes) {
+    return false;
   }
   input_budget_ -= new_bytes;
+  return true;
+}
 
-  const LogKey key{generation_.number, next_id_, outputs.size(), result_digest, origin, result.run_time_ns};
+bool LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, std::span<Buffer* const> outputs,
+                          SiteId origin, SiteId local_site) {
+  const uint64_t result_digest = compute_result_digest(result);
+  Message record = encode_task_inputs(inputs, result);
+  uint64_t new_bytes = record.header.size();
+  for (const Buffer& input : record.attachments) {
+    new_bytes += is_derivable(input) || bodies_.find_body(input) ? 0 : input.size();
+  }
+  if (result_digest == kNoDigest ||
+      !(window_ ? count_record_bytes(record, *platform_.limits) <= kMaxRecordBytes
+                : reserve_input_budget(inputs, record, new_bytes, count_body_bytes(outputs)))) {
+    return false;
+  }
+
+  const LogKey key{generation_.number, next_id_, outputs.size(), result_digest, origin, result.run_time_ns, local_site};
   for (Buffer* output : outputs) {
     output->set_tag(next_id_++);
+  }
+  next_id_ += outputs.empty() ? 1 : 0;
+  if (window_) {
+    window_->add_task(key, new_bytes);
+    std::ranges::transform(outputs, std::back_inserter(uncollected_output_ids_), &Buffer::get_tag);
   }
   Duration path_time{};
   for (Buffer& input : record.attachments) {
@@ -122,7 +157,7 @@ void LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, st
 
   if (generation_.task_count++ == 0) {
     generation_.start_time = platform_.loop.get_time();
-    start_age_timer();
+    start_age_timer(window_ ? parameters::confirmed_generation_age : kMaxGenerationAge);
   }
   const Duration run_time(result.run_time_ns);
   path_time += run_time / std::max<int>(result.useful_thread_count, 1);
@@ -135,10 +170,18 @@ void LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, st
   uncollected_task_bytes_ += record.get_byte_count();
   uncollected_tasks_.push_back({Mutation::Kind::kPut, make_record_key(task_key_prefix_, key), std::move(record)});
   platform_.reach_fault_point("lineage.task_logged");
+  return true;
 }
 
-void LineageLog::start_age_timer() {
-  age_timer_.start(kMaxGenerationAge, [this] {
+void LineageLog::set_follower_positions(TaskPosition fastest, TaskPosition slowest) {
+  window_->set_positions(fastest, slowest);
+  if (flush_ && window_->is_repeated_by_all(flush_->last_position)) {
+    shard_.mark_changed();
+  }
+}
+
+void LineageLog::start_age_timer(Duration age) {
+  age_timer_.start(age, [this] {
     generation_.is_overdue = true;
     shard_.mark_changed();
   });
@@ -216,6 +259,51 @@ void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
 
 void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, const CrashExposure& exposure) {
   rewrite_mutations(std::span(mutations).subspan(first_index));
+  std::vector<BodyId> dropped_ids = bodies_.take_dropped_ids();
+  if (window_) {
+    log_releases(std::move(dropped_ids));
+    advance_confirmed_flush(mutations);
+  } else {
+    advance_staged_flush(mutations, exposure);
+  }
+  std::ranges::move(uncollected_tasks_, std::back_inserter(mutations));
+  uncollected_tasks_.clear();
+  uncollected_task_bytes_ = 0;
+  uncollected_input_bytes_ = 0;
+  first_uncollected_id_ = next_id_;
+  bodies_.collect_changes(mutations);
+}
+
+void LineageLog::log_releases(std::vector<BodyId> dropped_ids) {
+  std::ranges::copy(std::exchange(uncollected_output_ids_, {}), std::back_inserter(dropped_ids));
+  // The outputs of a closed generation are released when it is erased.
+  std::erase_if(dropped_ids,
+                [this](BodyId id) { return id < first_output_id_ || id >= next_id_ || bodies_.has_body(id); });
+  if (!dropped_ids.empty()) {
+    const TaskPosition position{generation_.number, next_id_++};
+    uncollected_tasks_.push_back(
+        {Mutation::Kind::kPut, make_record_key(release_key_prefix_, position), encode(dropped_ids)});
+  }
+}
+
+void LineageLog::advance_confirmed_flush(std::vector<Mutation>& mutations) {
+  confirmed_body_ids_.clear();
+  if (flush_ && (window_->is_repeated_by_all(flush_->last_position) || NEAP_HAS_DEFECT("erased_when_saved"))) {
+    window_->erase_tasks(flush_->last_position);
+    confirmed_body_ids_ = flush_->body_ids;
+    finish_flush(*std::exchange(flush_, std::nullopt), mutations);
+    platform_.reach_fault_point("lineage.generation_confirmed");
+  }
+  if (!flush_ && generation_.is_overdue) {
+    flush_ = close_generation();
+    flush_->last_position = window_->get_last_position();
+    if (window_->is_repeated_by_all(flush_->last_position)) {
+      staging_timer_.start({}, [this] { shard_.mark_changed(); });
+    }
+  }
+}
+
+void LineageLog::advance_staged_flush(std::vector<Mutation>& mutations, const CrashExposure& exposure) {
   const bool must_finish =
       mode_ == Mode::kSaving || (mode_ == Mode::kMoving && (!flush_ || flush_->begin_index == 0) &&
                                  bodies_.get_derived_bytes() <= platform_.limits->max_unstaged_move_bytes);
@@ -238,11 +326,6 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
       staging_timer_.start({}, [this, &flush = flush_.emplace(close_generation())] { stage_flush(flush); });
     }
   }
-  std::ranges::move(uncollected_tasks_, std::back_inserter(mutations));
-  uncollected_tasks_.clear();
-  uncollected_task_bytes_ = 0;
-  uncollected_input_bytes_ = 0;
-  bodies_.collect_changes(mutations);
 }
 
 bool LineageLog::should_flush(const CrashExposure& exposure) {
@@ -280,17 +363,25 @@ void LineageLog::stage_flush(Flush& flush) {
 void LineageLog::save_bodies(std::span<const BodyId> ids) {
   const uint64_t derived_bytes = bodies_.get_derived_bytes();
   bodies_.save_bodies(ids);
-  platform_.trace.add_count("flushed_bytes", derived_bytes - bodies_.get_derived_bytes());
+  platform_.trace.add_count(window_ ? "confirmed_bytes" : "flushed_bytes", derived_bytes - bodies_.get_derived_bytes());
 }
 
 void LineageLog::finish_flush(Flush flush, std::vector<Mutation>& mutations) {
   for (; oldest_generation_number_ <= flush.generation.number; ++oldest_generation_number_) {
     mutations.push_back({Mutation::Kind::kErasePrefix, make_record_key(task_key_prefix_, oldest_generation_number_)});
+    if (window_) {
+      mutations.push_back(
+          {Mutation::Kind::kErasePrefix, make_record_key(release_key_prefix_, oldest_generation_number_)});
+    }
   }
   bodies_.release_bodies(flush.generation.input_ids);
-  bodies_.release_bodies(std::exchange(previous_read_ids_, std::move(flush.generation.read_ids)));
-  if (!previous_read_ids_.empty() && generation_.task_count == 0) {
-    start_age_timer();  // No further task may come, as when the readers have moved away.
+  std::ranges::copy(flush.generation.read_ids, std::back_inserter(recent_read_ids_));
+  if (const TimePoint now = platform_.loop.get_time(); !window_ || now - read_rotation_time_ >= kMinReadRetentionTime) {
+    bodies_.release_bodies(std::exchange(previous_read_ids_, std::exchange(recent_read_ids_, {})));
+    read_rotation_time_ = now;
+  }
+  if ((!previous_read_ids_.empty() || !recent_read_ids_.empty()) && generation_.task_count == 0) {
+    start_age_timer(kMaxGenerationAge);  // No further task may come, as when the readers have moved away.
   }
   bodies_.release_bodies(flush.body_ids);
   if (!NEAP_HAS_DEFECT("truncated_lineage")) {

@@ -9,7 +9,9 @@ namespace neap {
 // Each follows the attempt's key prefix.
 inline constexpr char kBodyKeyByte = 'B';        ///< Followed by a BodyId. The value is a Buffer.
 inline constexpr char kLoggedTaskKeyByte = 'T';  ///< Followed by a LogKey. The value is a TaskInputs.
-inline constexpr char kReleaseKeyByte = 'R';     ///< Tells an active backup which outputs it may drop.
+inline constexpr char kReleaseKeyByte = 'R';  ///< Followed by a TaskPosition. The value is a ReleasedOutputs.
+
+using ReleasedOutputs = std::vector<BodyId>;
 
 /// A checkpoint omits these tables, and stores the bodies that the other records refer to.
 constexpr bool is_lineage_table(char key_byte) {
@@ -19,12 +21,13 @@ constexpr bool is_lineage_table(char key_byte) {
 /// Ascends in the order in which the tasks ended.
 struct LogKey {
   uint64_t generation = 0;
-  /// The buffers of list_output_bodies() have consecutive ids.
+  /// The buffers of list_output_bodies() have consecutive ids. A task without any takes one id too.
   BodyId first_output_id = 0;
   uint64_t output_count = 0;
   uint64_t result_digest = kNoDigest;
   SiteId origin = kNoSite;  ///< It has computed the result. After a retry, it is not the primary.
   uint64_t run_time_ns = 0;
+  SiteId primary = kNoSite;  ///< It has logged the task.
 
   auto operator<=>(const LogKey&) const = default;
 };

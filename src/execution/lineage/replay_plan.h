@@ -13,6 +13,8 @@ struct RepeatedLog {
   absl::flat_hash_set<BodyId> repeated_task_ids;  ///< The LogKey::first_output_id of each task that has matched.
 };
 
+using RepeatedLogs = std::map<AttemptId, RepeatedLog>;
+
 /// The logged tasks that must run again before an attempt's records are whole, and the bodies of those records.
 class ReplayPlan {
  public:

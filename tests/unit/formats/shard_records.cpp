@@ -78,6 +78,7 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<PartedValue>("PartedValue");
   types.add_decoded_type<format7::Record>("ProgramRecord");
   types.add_decoded_type<ProgramRecord>("ProgramRecord8");
+  types.add_decoded_type<ReleasedOutputs>("ReleasedOutputs");
   types.add_decoded_type<RequiredAudits::Record>("RequiredAudit");
   types.add_decoded_type<TaskInputs>("RequiredAuditInputs");
   types.add_decoded_type<ShardMessage>("ShardMessage");

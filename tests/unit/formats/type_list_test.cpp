@@ -43,7 +43,7 @@ TEST(GoldenFiles, CoverEveryDecodedType) {
 TEST(GoldenFiles, CountEveryTypeThatAShardDecodesAsStored) {
   const std::filesystem::path root = NEAP_SOURCE_DIRECTORY;
   std::set<std::string> known_types = find_type_arguments(root / "tests/unit/formats", "add_decoded_type");
-  known_types.insert({"BodyMessage", "GatewayMessage", "ShardId", "T"});
+  known_types.insert({"BodyMessage", "GatewayMessage", "ShardConfirmation", "ShardId", "T"});
   for (const char* layer : {"catalog", "execution", "memory", "program"}) {
     for (const std::string& name : find_type_arguments(root / "src" / layer, "decode")) {
       EXPECT_TRUE(known_types.contains(name)) << "add " << name << " to shard_records.cpp";

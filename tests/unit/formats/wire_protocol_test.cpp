@@ -3,7 +3,7 @@
 #include "catalog/gateway.h"
 #include "checkpoint/protocol.h"
 #include "client/client_protocol.h"
-#include "execution/lineage/lineage_records.h"
+#include "execution/lineage/confirmation.h"
 #include "execution/lineage/parked_envelopes.h"
 #include "execution/sampling/audit_protocol.h"
 #include "membership/overlay_router.h"
@@ -56,6 +56,7 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<replication::Envelope>("ReplicationEnvelope");
   types.add_type<retry::Envelope>("RetryEnvelope");
   types.add_type<client_protocol::SiteMessage>("SiteMessage");
+  types.add_type<ShardConfirmation>("ShardConfirmation");
   types.add_type<SpaceProbe>("SpaceProbe");
   types.add_type<status_protocol::StatusMessage>("StatusMessage");
   types.add_type<SchedulerMessage>("SchedulerMessage");

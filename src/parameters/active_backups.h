@@ -1,0 +1,23 @@
+// Parameters of active backups.
+#pragma once
+
+#include "parameters/parameter.h"
+
+namespace neap::parameters {
+
+/// The work that a backup may have yet to repeat, as the time that it takes on the primary's workers. It bounds the
+/// stall after a failover. With a longer one the primary also pauses for longer, and its neighbours wait for tokens.
+NEAP_PARAMETER(Duration, max_backup_lag, 500ms, 10ms, 4s);
+/// The same while a shard has no backup that can repeat tasks. It covers the copy of a site's state to a new one.
+NEAP_PARAMETER(Duration, max_repair_lag, 8s, 100ms, 20s);
+/// After a repair the limit falls by this many seconds in each second, so the primary slows down without stopping.
+NEAP_PARAMETER(double, lag_recovery_rate, 0.3, 0.05, 1);
+/// Bounds the records and the inputs that a shard's log retains for a lagging backup.
+NEAP_PARAMETER(size_t, max_unconfirmed_log_bytes, 512 * kMebibyte, kMebibyte, kGibibyte);
+/// The age at which a generation of the log is closed. A new backup repeats this much more than the lag, and each
+/// generation costs a small record for each live body.
+NEAP_PARAMETER(Duration, confirmed_generation_age, 1s, 20ms, 10s);
+/// A follower sends at most one confirmation in this time.
+NEAP_PARAMETER(Duration, confirmation_interval, 25ms, 1ms, 200ms);
+
+}  // namespace neap::parameters

@@ -1,0 +1,4 @@
+neap_add_test(active_backup_simulation_test USES neap_simulation_support)
+target_include_directories(active_backup_simulation_test PRIVATE ../dataflow)
+target_compile_definitions(active_backup_simulation_test PRIVATE NEAP_MODULE_DIRECTORY="${PROJECT_BINARY_DIR}/modules")
+add_dependencies(active_backup_simulation_test hashed_ring)
