@@ -9,7 +9,7 @@ namespace neap {
 // Each follows the attempt's key prefix.
 inline constexpr char kBodyKeyByte = 'B';        ///< Followed by a BodyId. The value is a Buffer.
 inline constexpr char kLoggedTaskKeyByte = 'T';  ///< Followed by a LogKey. The value is a TaskInputs.
-inline constexpr char kReleaseKeyByte = 'R';  ///< Followed by a TaskPosition. The value is a ReleasedOutputs.
+inline constexpr char kReleaseKeyByte = 'R';     ///< Followed by a TaskPosition. The value is a ReleasedOutputs.
 
 using ReleasedOutputs = std::vector<BodyId>;
 
