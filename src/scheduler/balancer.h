@@ -72,7 +72,7 @@ class Balancer {
   Dispatcher& dispatcher_;
   ShardSelector select_shard_;
   const placement::Parameters& parameters_ = get_placement_parameters(platform_);
-  LocalParts parts_{platform_, dispatcher_};
+  LocalParts parts_{platform_, membership_, dispatcher_};
   CandidateTable candidates_{platform_.loop};
   Prefetcher prefetcher_{platform_, messenger_, dispatcher_, parts_};
   Planner planner_;

@@ -1,6 +1,8 @@
 #include "scheduler/local_parts.h"
 
+#include "parameters/verification.h"
 #include "program/run_role.h"
+#include "scheduler/pair_capacity.h"
 #include "scheduler/site_load.h"
 
 namespace neap {
@@ -94,7 +96,15 @@ double LocalParts::compute_core_fraction(const AttemptId& attempt, int64_t deadl
       ++program_count;
     }
   }
-  return link_fraction / program_count;
+  return link_fraction / program_count * get_pair_fraction();
+}
+
+double LocalParts::get_pair_fraction() const {
+  if (const View& view = membership_.get_view();
+      parameters::use_active_backups != 0 && pair_fraction_.first != view.number) {
+    pair_fraction_ = {view.number, compute_pair_fraction(view, membership_.get_local_process().site)};
+  }
+  return pair_fraction_.second;
 }
 
 placement::Site LocalParts::describe_site(const AttemptId& attempt, int64_t deadline_unix_ms) const {

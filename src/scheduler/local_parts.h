@@ -23,7 +23,8 @@ class LocalParts {
     bool is_new() const { return 2 * absent_count > anchor_count; }
   };
 
-  LocalParts(Platform& platform, const Dispatcher& dispatcher) : platform_(platform), dispatcher_(dispatcher) {}
+  LocalParts(Platform& platform, const Membership& membership, const Dispatcher& dispatcher)
+      : platform_(platform), membership_(membership), dispatcher_(dispatcher) {}
 
   std::map<CollectionId, Totals> list_totals() const;
   /// Returns the runners of `attempt`, unless it has failed or waits for something other than its next round.
@@ -55,13 +56,17 @@ class LocalParts {
   bool is_plannable(const FrameRunner& runner) const;
   /// Returns the fraction of the cores that the link, and the frames with no anchor, leave to `attempt`.
   double compute_core_fraction(const AttemptId& attempt, int64_t deadline_unix_ms) const;
+  /// Returns compute_pair_fraction() where verified programs have active backups, and otherwise 1.
+  double get_pair_fraction() const;
   TimePoint get_transfer_end_time() const;
 
   Platform& platform_;
+  const Membership& membership_;
   const Dispatcher& dispatcher_;
   const placement::Parameters& parameters_ = get_placement_parameters(platform_);
   placement::SpeedEstimator speed_estimator_;
   placement::BandwidthEstimator bandwidth_estimator_{parameters_};
+  mutable std::pair<uint64_t, double> pair_fraction_{0, 1};  ///< With the number of the view that it is for.
   double save_time_s_ = 0;
   uint32_t save_sample_count_ = 0;
   TimePoint next_save_sample_time_;

@@ -4,6 +4,7 @@
 
 #include "execution/lineage/confirmation.h"
 #include "execution/lineage/replay_plan.h"
+#include "platform/platform.h"
 #include "replication/follower_machine.h"
 
 namespace neap {
