@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "neap/detail/array_signature.h"
 #include "neap/detail/task_host.h"
 #include "neap/item.h"
 
@@ -17,9 +19,9 @@ inline namespace sdk {
 namespace internal {
 
 /// Throws if a client has stored an array (neap/array.h), whose header would otherwise be read as elements.
-inline void check_raw_elements(const abi::ItemId& item, std::span<const std::byte> bytes) {
-  if ((item.kind == abi::ItemKind::kNamed || item.kind == abi::ItemKind::kInput) && bytes.size() >= 8 &&
-      std::memcmp(bytes.data(), "\x93NUMPY\x01", 8) == 0) {
+inline void check_raw_elements(const abi::ItemView& view) {
+  if (view.size >= kArraySignature.size() &&
+      std::memcmp(view.data, kArraySignature.data(), kArraySignature.size()) == 0) {
     throw_error<std::invalid_argument>("the item is a NumPy array; read it as Item<char> through neap::ArrayView");
   }
 }
@@ -42,6 +44,15 @@ class ItemAccess {
 
   static abi::Access get_access(const Target& target) { return ItemRange<T>(target).get_access(kMode); }
 
+  /// Returns the further read that shows whether the item is an array, if `access` omits those bytes.
+  static std::optional<abi::Access> get_signature_access(const abi::Access& access) {
+    constexpr auto kSignatureBytes = static_cast<uint32_t>(internal::kArraySignature.size());
+    if (!needs_array_check(access) || (access.begin == 0 && access.end >= kSignatureBytes)) {
+      return std::nullopt;
+    }
+    return abi::Access{access.item, abi::AccessMode::kRead, 0, kSignatureBytes};
+  }
+
   ItemAccess(internal::TaskHost host, const Target& target) : host_(host) {
     const abi::Access access = ItemRange<T>(target).get_access(kIsWrite ? kMode : abi::AccessMode::kRead);
     item_ = Item<T>(access.item);
@@ -55,10 +66,13 @@ class ItemAccess {
     const size_t begin = std::min(access.begin / sizeof(T), end);
     elements_ = {static_cast<Element*>(view.data) + begin, end - begin};
     exists_ = view.exists;
-    if constexpr (sizeof(T) > 1) {
-      if (begin == 0) {
-        internal::check_raw_elements(access.item, std::as_bytes(elements_));
+    if (const std::optional<abi::Access> signature_access = get_signature_access(access)) {
+      if (!elements_.empty() && host_.state->checked_items.insert(access.item).second) {
+        host_.call<&abi::Host::access_item>(&*signature_access, &view);
+        internal::check_raw_elements(view);
       }
+    } else if (needs_array_check(access)) {
+      internal::check_raw_elements(view);
     }
     if constexpr (kIsWrite) {
       host_.record_element_type<T>(access.item);
@@ -114,6 +128,10 @@ class ItemAccess {
   }
 
  private:
+  static bool needs_array_check(const abi::Access& access) {
+    return sizeof(T) > 1 && (access.item.kind == abi::ItemKind::kNamed || access.item.kind == abi::ItemKind::kInput);
+  }
+
   void replace_elements(std::span<const T> prefix, size_t count) {
     std::span<const std::byte> bytes = std::as_bytes(prefix);
     std::vector<std::byte> copy;

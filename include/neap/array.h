@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "neap/detail/array_signature.h"
 #include "neap/detail/text.h"
 
 namespace neap {
@@ -19,7 +20,6 @@ inline namespace sdk {
 
 namespace internal {
 
-inline constexpr std::string_view kArrayMagic = "\x93NUMPY";
 /// The magic, the version and the length of the header's text, in version 1.0.
 inline constexpr size_t kArrayPrefixBytes = 10;
 inline constexpr size_t kMaxDimensionCount = 32;
@@ -76,7 +76,7 @@ class ArrayView {
   /// `bytes`, such as a Read<char>, must stay valid. Throws std::invalid_argument unless it is a row-major array of T.
   explicit ArrayView(std::span<const char> bytes) {
     const std::string_view text(bytes.data(), bytes.size());
-    if (text.size() < internal::kArrayPrefixBytes || !text.starts_with(internal::kArrayMagic) || text[6] != 1) {
+    if (text.size() < internal::kArrayPrefixBytes || !text.starts_with(internal::kArraySignature)) {
       internal::throw_error<std::invalid_argument>("the value of ", text.size(), " bytes is not an array (NPY 1.0)");
     }
     const size_t header_bytes = static_cast<uint8_t>(text[8]) + 256U * static_cast<uint8_t>(text[9]);
@@ -144,7 +144,7 @@ std::string encode_array(const Values& values, const std::vector<size_t>& shape)
   }
   header += ")}";
   header.append(kAlignment - 1 - (internal::kArrayPrefixBytes + header.size()) % kAlignment, ' ').push_back('\n');
-  return internal::concatenate_text(internal::kArrayMagic, '\1', '\0', static_cast<char>(header.size() % 256),
+  return internal::concatenate_text(internal::kArraySignature, static_cast<char>(header.size() % 256),
                                     static_cast<char>(header.size() / 256), header, data);
 }
 

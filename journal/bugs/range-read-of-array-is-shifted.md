@@ -1,13 +1,17 @@
-# A range read of a NumPy item returns shifted elements
+# A range of a NumPy item was shifted by its header
 
-**Found by** reading `ItemAccess` in include/neap/access.h. It has not been reproduced.
+**Found by** reading `ItemAccess` in include/neap/access.h.
 
-**Symptom.** Python stores an array with a header of 128 bytes. A task that reads the item as `Item<double>` fails with a clear error, unless it reads a range that
-omits the first 8 bytes. It then gets elements that are shifted by the header, with no error.
+**Symptom.** Python stores an array with a header of 128 bytes. A task that read the item as `Item<double>` failed with a clear error, unless it read a range that
+omitted the first 8 bytes. It then got elements that were shifted by the header, with no error. `write_range` and `accumulate` changed shifted elements too.
 
-**Option.** Read the first 8 bytes too, for each range read of a named item or an input. That read is undeclared, so it can suspend the task, and it adds a request
-to each read of a hot item. Its cost was not measured, so it is not in the product.
+| Option | Why not |
+|---|---|
+| Give an array an odd size, so that the check of the element size fails | It misses arrays that are already stored, and `.npy` files from `neap put` |
+| Put the header behind the elements | An item would no longer be a `.npy` file, and released modules read the header in front |
+| A flag in the item's record | A change of the disk format and of the module ABI, for one check |
 
-**Workaround.** Read arrays through `neap::ArrayView`, or store `array.tobytes()`.
+**Fix.** A typed range read of an input or a named item also reads the first 8 bytes, once for each task and item. A frame declares that read, so it is prefetched and suspends
+nothing. It costs a site one chunk of 32 KiB for each item. The owner of a named item has its whole body, and refuses deltas to an array.
 
-**Status.** Open, with no test.
+**Tests.** `test_module_does_not_read_a_shifted_range_of_an_array` and `test_module_does_not_write_a_shifted_range_of_an_array`.

@@ -4,6 +4,7 @@
 
 #include "base/injected_defect.h"
 #include "memory/value_checksum.h"
+#include "neap/detail/array_signature.h"
 
 namespace neap {
 namespace {
@@ -678,6 +679,10 @@ bool Transaction::check_delta(const ItemDelta& delta) {
     return fail_access(delta.item,
                        fmt::format("changes bytes {} to {} of", delta.offset, delta.offset + delta.data.size()),
                        fmt::format("which has {} bytes", value.size));
+  }
+  if (delta.item.kind == ItemKind::kNamed && item.body.as_string_view().starts_with(internal::kArraySignature)) {
+    return fail_access(delta.item, "changes a range of",
+                       "which is a NumPy array with a header: store array.tobytes() instead");
   }
   // Each range write can split an earlier one.
   if (delta.mode == AccessMode::kWriteRange &&

@@ -185,6 +185,27 @@ def test_module_does_not_read_the_header_of_an_array_as_elements(pool):
         pool.submit(ARRAY_ACTIONS, ["raw"], inputs={"values": array}).result()
 
 
+@pytest.mark.parametrize("action", ["declared_range", "undeclared_range", "input_range"])
+def test_module_does_not_read_a_shifted_range_of_an_array(pool, action):
+    array = np.arange(100_000, dtype=np.float64)
+    pool["values"] = array.tobytes()
+    assert pool.submit(ARRAY_ACTIONS, [action], inputs={"values": array.tobytes()}).result().text == "50000"
+    pool["values"] = array
+    with pytest.raises(neap.ProgramFailedError, match="the item is a NumPy array"):
+        pool.submit(ARRAY_ACTIONS, [action], inputs={"values": array}).result()
+
+
+def test_module_does_not_write_a_shifted_range_of_an_array(pool):
+    array = np.arange(100_000, dtype=np.float64)
+    pool["values"] = array
+    with pytest.raises(neap.ProgramFailedError, match="which is a NumPy array"):
+        pool.submit(ARRAY_ACTIONS, ["write_range"]).result()
+    assert np.array_equal(pool["values"], array)
+    pool["values"] = array.tobytes()
+    pool.submit(ARRAY_ACTIONS, ["write_range"]).result()
+    assert np.frombuffer(pool["values"])[50_000] == -1
+
+
 def test_data_set_is_stored_bound_and_downloaded(cluster, pool, tmp_path):
     (tmp_path / "mesh/tiles").mkdir(parents=True)
     (tmp_path / "mesh/tiles/0").write_text("first")

@@ -1,6 +1,8 @@
 // Encodes the bound arguments of a frame, and collects the accesses that they declare.
 #pragma once
 
+#include <set>
+
 #include "neap/detail/encoder.h"
 
 namespace neap {
@@ -44,6 +46,9 @@ class FrameBuilder {
       const typename Parameter::Target& target = argument;
       const abi::Access access = Parameter::get_access(target);
       accesses_.append(&access, sizeof(access));
+      if constexpr (requires { Parameter::get_signature_access(access); }) {
+        declare_signature_access(Parameter::get_signature_access(access));
+      }
       arguments_.write_value(target);
     } else if constexpr (OptionalAccess<Parameter>) {
       const std::optional<typename Parameter::value_type::Target>& target = argument;
@@ -72,10 +77,17 @@ class FrameBuilder {
   }
 
  private:
+  void declare_signature_access(const std::optional<abi::Access>& access) {
+    if (access && signature_items_.insert(access->item).second) {
+      accesses_.append(&*access, sizeof(*access));
+    }
+  }
+
   uint32_t microthread_;
   uint32_t slot_count_;
   Encoder<Scope::kProgram> arguments_;
   SmallBuffer<8 * sizeof(abi::Access)> accesses_;
+  std::set<abi::ItemId> signature_items_;
 };
 
 }  // namespace internal

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <stdexcept>
 
 #include "neap/abi.h"
@@ -19,6 +20,7 @@ using PaddedItems = std::map<abi::ItemId, void (*)(const abi::ItemView&)>;
 /// What the SDK knows of one running task.
 struct TaskState {
   PaddedItems padded_items;
+  std::set<abi::ItemId> checked_items;  ///< Those whose first bytes were read to exclude an array.
   bool is_in_parallel_loop = false;
 };
 

@@ -2,6 +2,8 @@
 #include <neap/array.h>
 #include <neap/neap.h>
 
+void print_first_element(neap::Context& context, neap::Read<double> elements) { context.print(elements.at(0)); }
+
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   const std::string action = arguments.get(0);
   if (action == "scale") {
@@ -13,6 +15,14 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     context.emit_value("element", bed.at(arguments.get(2, 0), arguments.get(3, 0)));
   } else if (action == "raw") {
     context.print(context.read(context.get_input<double>("values")).at(0));
+  } else if (action == "declared_range") {
+    context.spawn<print_first_element>(context.get_named_item<double>("values").get_range(50'000, 50'001));
+  } else if (action == "undeclared_range") {
+    context.print(context.read(context.get_named_item<double>("values").get_range(50'000, 50'001)).at(0));
+  } else if (action == "input_range") {
+    context.spawn<print_first_element>(context.get_input<double>("values").get_range(50'000, 50'001));
+  } else if (action == "write_range") {
+    context.write_range(context.get_named_item<double>("values"), 50'000, -1.0);
   } else if (action == "store") {
     context.assign(context.get_named_item(arguments.get(1)), neap::encode_array(std::array<int16_t, 3>{1, -2, 3}));
   } else if (action == "types") {
