@@ -10,6 +10,32 @@ using catalog::ProgramPhase;
 
 constexpr const char* kOldRecordKeyPrefix = "p";
 constexpr const char* kOldStateKeyPrefix = "k";
+constexpr const char* kFormat8StateKeyPrefix = "K";
+constexpr uint32_t kFormat8ManifestMarker = 0;
+
+/// Returns an unfinished program that is not durable to its submission.
+void restart_program(ProgramRecord& record, CheckpointState& state) {
+  if (record.state != ProgramState::kRunning || record.spec.is_durable) {
+    return;
+  }
+  for (RunRecord& run : record.runs) {
+    run = {.role = run.role, .attempt_count = run.attempt_count, .restart_reason = "the cluster was upgraded"};
+  }
+  if (record.verification) {
+    record.verification = {record.verification->is_optional, {record.id.high}};
+  }
+  for (RunCheckpointState& run : state.runs) {
+    run = {.status = run.status,
+           .first_attempt_number = run.first_attempt_number,
+           .resumed_attempt_count = run.resumed_attempt_count};
+  }
+}
+
+void store_program(RecordJournal& journal, const StoredProgram& program) {
+  const ProgramUid& id = program.record.id;
+  journal.put_record(make_record_key(ProgramRecord::kKeyPrefix, id), encode(program.record));
+  journal.put_record(make_record_key(CheckpointState::kKeyPrefix, id), encode(program.checkpoint_state));
+}
 
 ProgramState get_state(const format7::Record& old) {
   if (old.status.phase != ProgramPhase::kRunning) {
@@ -83,8 +109,6 @@ StoredProgram migrate_program(const format7::Record& old, const format7::State& 
       run.state = RunState::kFinished;
     } else if (record.state == ProgramState::kRunning && old.spec.is_durable) {
       migrate_durable_run(old, run);
-    } else if (record.state == ProgramState::kRunning) {
-      run.restart_reason = "the cluster was upgraded";
     }
   }
   CheckpointState state{.runs = std::vector<RunCheckpointState>(record.runs.size()),
@@ -103,6 +127,7 @@ StoredProgram migrate_program(const format7::Record& old, const format7::State& 
     run.first_attempt_number = old_state.first_attempt_number;
     run.resumed_attempt_count = old_state.resumed_attempt_count;
   }
+  restart_program(record, state);
   return {std::move(record), std::move(state)};
 }
 
@@ -111,21 +136,27 @@ StoredProgram migrate_program(const format7::Record& old, const format7::State& 
 std::vector<StoredProgram> load_programs(RecordJournal& journal, const RecordMap& records) {
   std::vector<StoredProgram> programs;
   for (const auto& [key, value] : select_records(records, ProgramRecord::kKeyPrefix)) {
-    auto record = decode<ProgramRecord>(value);
-    const auto state = records.find(make_record_key(CheckpointState::kKeyPrefix, record.id));
-    programs.push_back(
-        {std::move(record), state == records.end() ? CheckpointState() : decode<CheckpointState>(state->second)});
+    StoredProgram& program = programs.emplace_back(StoredProgram{decode<ProgramRecord>(value)});
+    const std::string old_state_key = make_record_key(kFormat8StateKeyPrefix, program.record.id);
+    if (const auto old_state = records.find(old_state_key); old_state != records.end()) {
+      program.checkpoint_state = decode<CheckpointState>(old_state->second);
+      restart_program(program.record, program.checkpoint_state);
+      journal.erase_record(old_state_key);
+      store_program(journal, program);
+    } else if (const auto state = records.find(make_record_key(CheckpointState::kKeyPrefix, program.record.id));
+               state != records.end()) {
+      program.checkpoint_state = decode<CheckpointState>(state->second);
+    }
   }
   for (const auto& [key, value] : select_records(records, kOldRecordKeyPrefix)) {
     const auto old = decode<format7::Record>(value);
     const std::string state_key = make_record_key(kOldStateKeyPrefix, old.status.program);
     const auto old_state = records.find(state_key);
-    const auto& [record, state] = programs.emplace_back(migrate_program(
+    programs.push_back(migrate_program(
         old, old_state == records.end() ? format7::State() : decode<format7::State>(old_state->second)));
     journal.erase_record(key);
     journal.erase_record(state_key);
-    journal.put_record(make_record_key(ProgramRecord::kKeyPrefix, record.id), encode(record));
-    journal.put_record(make_record_key(CheckpointState::kKeyPrefix, record.id), encode(state));
+    store_program(journal, programs.back());
   }
   return programs;
 }
@@ -136,6 +167,12 @@ ProgramManifest decode_manifest(const Message& message) {
   decoder(format_marker);
   if (format_marker == ProgramManifest().format_marker) {
     return decode<ProgramManifest>(message);
+  }
+  if (format_marker == kFormat8ManifestMarker) {
+    auto manifest = decode<ProgramManifest>(message);
+    manifest.format_marker = ProgramManifest().format_marker;
+    restart_program(manifest.record, manifest.state);
+    return manifest;
   }
   auto old = decode<format7::Manifest>(message);
   auto [record, state] = migrate_program(decode<format7::Record>(old.record), old.state);

@@ -39,7 +39,7 @@ struct RunCheckpointState {
 };
 
 struct CheckpointState {
-  static constexpr const char* kKeyPrefix = "K";
+  static constexpr const char* kKeyPrefix = "K9";  ///< With the first disk format whose checkpoints are readable.
 
   /// Returns 0 if no run has a checkpoint.
   uint64_t get_last_checkpoint_number() const {
@@ -78,7 +78,7 @@ struct StoredInput {
 /// With the objects that it names, enough to resume a program whose catalog shard is gone: from its start, from a
 /// checkpoint, or from its result.
 struct ProgramManifest {
-  uint32_t format_marker = 0;  ///< Up to disk format 7, a manifest starts with a size that is not 0.
+  uint32_t format_marker = UINT32_MAX;  ///< It is 0 in disk format 8. Earlier manifests start with a size.
   ProgramRecord record;
   std::vector<AttemptOutput> outputs;
   CheckpointState state;
