@@ -199,10 +199,10 @@ def test_module_does_not_write_a_shifted_range_of_an_array(pool):
     array = np.arange(100_000, dtype=np.float64)
     pool["values"] = array
     with pytest.raises(neap.ProgramFailedError, match="which is a NumPy array"):
-        pool.submit(ARRAY_ACTIONS, ["write_range"]).result()
+        pool.submit(ARRAY_ACTIONS, ["write_range"], durable=True).result()
     assert np.array_equal(pool["values"], array)
     pool["values"] = array.tobytes()
-    pool.submit(ARRAY_ACTIONS, ["write_range"]).result()
+    pool.submit(ARRAY_ACTIONS, ["write_range"], durable=True).result()
     assert np.frombuffer(pool["values"])[50_000] == -1
 
 
