@@ -178,7 +178,11 @@ def judge_river(directory: Path, river: River, binary: Path = NEAP_FLOOD) -> str
         return "right" if is_right(directory, river, result) else "wrong"
     if "river_outlets" not in result:
         return "refused"
-    result = run_river(directory, river, select_outlets(river.elevations_m.shape, river.outlet_edges, result), binary)
+    settings = select_outlets(river.elevations_m.shape, river.outlet_edges, result)
+    result = run_river(directory, river, settings, binary)
+    if isinstance(result, str) and "river_outlets omits" in result:
+        closed_edges = [edge for edge in EDGES if edge not in river.outlet_edges]
+        result = run_river(directory, river, f"{settings}\nclosed_edges = {closed_edges}", binary)
     return (
         "refused, resolved"
         if not isinstance(result, str) and is_right(directory, river, result)

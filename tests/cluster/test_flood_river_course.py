@@ -78,6 +78,11 @@ def test_random_river_is_right_or_is_refused_with_the_line_that_resolves_it(tmp_
     assert judge_river(tmp_path, GENERATORS[generator](seed)) == ("refused, resolved" if is_refused else "right")
 
 
+@pytest.mark.parametrize("seed", [3057, 4129, 4140])
+def test_refusal_also_lists_the_ends_that_an_undulation_or_a_near_inflow_would_decide(tmp_path, seed):
+    assert judge_river(tmp_path, GENERATORS["straight"](seed)) == "refused, resolved"
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_inflow_on_an_undulating_bed_arrives_downstream(tmp_path, seed):
     random = numpy.random.RandomState(seed)

@@ -18,8 +18,7 @@ constexpr int kMaxBankDistance = 256;
 constexpr int kBedRadius = 2;
 constexpr int kBankWidth = 8;
 constexpr size_t kMinTrendLength = 8;
-/// No pool is deeper. A fall of the bed beyond this, plus kPoolNoiseRatio times its noise, needs no banks.
-constexpr double kMaxPoolDepthM = 1.5;
+/// A fall of the bed beyond kMaxPoolDepthM, plus this many times its noise, needs no banks.
 constexpr double kPoolNoiseRatio = 4;
 /// Undulations that are longer than a profile can look like a fall of several times its noise, but hardly of this many.
 constexpr double kMinSignalToNoiseRatio = 8;

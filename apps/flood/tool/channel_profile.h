@@ -7,6 +7,9 @@
 
 namespace flood {
 
+/// No pool of a river's bed is deeper.
+inline constexpr double kMaxPoolDepthM = 1.5;
+
 /// The cells below a level that are connected to a start cell, and the lowest path to each.
 class SubmergedRegion {
  public:

@@ -70,6 +70,9 @@ class RiverTracer {
 
   [[nodiscard]] std::span<const Section> get_sections() const { return sections_; }
 
+  /// Returns the ends whose roles rest on weak evidence. A scenario that needs river_outlets must decide these too.
+  [[nodiscard]] const std::set<const Section*>& get_doubtful_ends() const { return doubtful_ends_; }
+
   [[nodiscard]] bool is_open(const Section& section) const {
     return std::ranges::any_of(section, [&](size_t index) {
       return faces_[index].outlet_slope > 0 && faces_[index].bed_m <= faces_[section.front()].bed_m + kBedNoiseM;
@@ -108,7 +111,7 @@ class RiverTracer {
     return has_banks(course.front()) || 2 * std::ranges::count_if(course, has_banks) > std::ssize(course);
   }
 
-  [[nodiscard]] Role judge_end(const Branch& branch, const Reach& reach, const ChannelTrends& longest) const {
+  Role judge_end(const Branch& branch, const Reach& reach, const ChannelTrends& longest) {
     const Section& section = *branch.section;
     if (!is_open(section)) {
       return Role::kEntry;
@@ -118,11 +121,17 @@ class RiverTracer {
       return direction < 0 ? Role::kUndetermined : Role::kEntry;
     }
     if (direction != 0) {
+      if (may_be_undulation(reach)) {
+        doubtful_ends_.insert(&section);
+      }
       return direction < 0 ? Role::kOutlet : Role::kRising;
     }
     // An inflow that is only near the end may be a lateral one above the outlet, or one beyond the junction.
     const bool is_fed = reach.junction_index >= kMinReachLength && has_inflow(section, kAdjacentDistance) &&
                         supports_direction(fit_channel_trends(terrain_, reach.cells).banks, 1);
+    if (is_fed) {
+      doubtful_ends_.insert(&section);
+    }
     if (is_fed || is_stage_wall_[section.front()]) {
       return Role::kRising;
     }
@@ -130,6 +139,12 @@ class RiverTracer {
       return is_falling_clearly(faces_[section.front()]) ? Role::kFloodplain : Role::kRising;
     }
     return Role::kUndetermined;
+  }
+
+  /// One side of an undulation of the plain is as smooth as a slope, and can fill a reach that a junction cuts short.
+  [[nodiscard]] bool may_be_undulation(const Reach& reach) const {
+    return reach.junction_index < kProfileLength &&
+           std::abs(fit_channel_trends(terrain_, reach.cells).bed.fall_m) < kMaxPoolDepthM;
   }
 
   /// The cells beyond a near junction have the other channel's slope, so those before it must have their share.
@@ -304,6 +319,7 @@ class RiverTracer {
   std::vector<bool> is_stage_wall_;  ///< From list_stage_walls.
   float bank_height_m_ = 0;
   std::vector<Section> sections_;
+  std::set<const Section*> doubtful_ends_;
   std::vector<bool> is_on_line_;  ///< All false between the calls of list_junctions.
 };
 
@@ -337,7 +353,7 @@ void merge_roles(std::span<Roles> rivers) {
   }
 }
 
-/// `outlets` are those that would be closed if the key omitted them.
+/// `outlets` are the certain ones. Each line lists them, so that no later change of the scenario closes one.
 [[noreturn]] void reject_undetermined_ends(const Terrain& terrain, const std::string& source,
                                            std::span<const Cell> ends, std::span<const Cell> outlets) {
   const auto format_line = [&](std::span<const Cell> further_outlets) {
@@ -359,6 +375,13 @@ void merge_roles(std::span<Roles> rivers) {
       format_line({}));
 }
 
+[[noreturn]] void reject_omitted_end(const Terrain& terrain, Cell end) {
+  throw_error(
+      "river_outlets omits {}, towards which the river's channel falls; add {} to it if water leaves there, or else "
+      "list that edge in closed_edges",
+      describe_cell(terrain, end), format_point(terrain, end));
+}
+
 }  // namespace
 
 void close_river_entries(const Scenario& scenario, std::span<const Inflow> inflows, std::span<const Stage> stages,
@@ -377,6 +400,7 @@ void close_river_entries(const Scenario& scenario, std::span<const Inflow> inflo
   for (const Cell cell : listed_outlets.value_or(std::vector<Cell>())) {
     outlets.insert(find_listed_section(terrain, tracer, cell, outline));
   }
+  std::set<const Section*> falling_ends;
   std::set<const Section*> entries;
   std::set<const Section*> undetermined;
   const auto get_bed_m = [&](const Section* section) { return faces[section->front()].bed_m; };
@@ -402,8 +426,16 @@ void close_river_entries(const Scenario& scenario, std::span<const Inflow> inflo
       outlets.insert(candidates[0]);
     }
     undetermined.insert(candidates.begin(), candidates.end());
+    std::ranges::remove_copy(sections[Role::kOutlet], std::inserter(falling_ends, falling_ends.end()), nullptr);
     for (const Role role : {Role::kEntry, Role::kRising, Role::kUndetermined}) {
       entries.insert(sections[role].begin(), sections[role].end());
+    }
+  }
+  if (listed_outlets && !undetermined.empty()) {
+    for (const Section* section : tracer.get_doubtful_ends()) {
+      if (falling_ends.contains(section) && !outlets.contains(section)) {
+        reject_omitted_end(terrain, faces[section->front()].cell);
+      }
     }
   }
   std::erase_if(undetermined, [&](const Section* section) { return outlets.contains(section); });
@@ -416,6 +448,11 @@ void close_river_entries(const Scenario& scenario, std::span<const Inflow> inflo
     };
     const auto river =
         std::ranges::find_if(rivers, [&](const Roles& roles) { return roles.contains(*undetermined.begin()); });
+    outlets.insert(falling_ends.begin(), falling_ends.end());
+    for (const Section* section : tracer.get_doubtful_ends()) {
+      undetermined.insert(section);
+      outlets.erase(section);
+    }
     reject_undetermined_ends(terrain, inflows[river - rivers.begin()].source, list_cells(undetermined),
                              list_cells(outlets));
   }
