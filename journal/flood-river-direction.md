@@ -41,3 +41,27 @@ batches had 5 and 4 wrong of about 80, and 0.7.0 was wrong on all but one of tho
 
 **Cost.** Over half of the generated rivers and 30% of the crops need one more line, and so does `examples/flood/river.toml`. That example's largest depth changes by over 1 cm in 78 of 30,000 cells, by up to 0.31 m, in its north-east
 corner, far from the river. A command that loads 4000 by 4000 generated cells with one inflow takes 7.6 s, where 0.7.0 refused it after 4.4 s (one run each, on a busy host).
+
+## The remaining wrong rivers, traced
+
+The three cases above, and six from 600 further rivers (seeds from 4000), were plotted and traced.
+
+| Cause | Rivers | Verdict |
+|---|---|---|
+| A junction cuts a reach to under 20 cells, and one side of an undulation fills it. The end was left open, and the error did not mention it | straight 3057, 4140 | A bug: 97 and 11% left upstream |
+| An inflow 4 cells above an outlet made it an entry, and the error did not mention it | straight 4129 | A bug |
+| The generator's tributary fades out, so the inflow lies on a plain, and sheet flow reaches the nearest edge | winding 3011, 3030, 4124, 4168 | Right for that terrain |
+| Three inflows exceed the channel, and 1.7% leaves over the bank | straight 4017 | Right |
+| Two carved valleys overlap, so that the bed rises by 1.1 m and the banks by 1.9 m towards the labelled outlet | winding 4081 | Right for that terrain |
+
+All three bugs were in rivers that were refused anyway. So the error now also asks about the ends that weak evidence had decided, and each of its lines includes the certain outlets.
+A list that omits a weakly falling end is an error, because it would otherwise close an outlet of an earlier scenario in silence.
+
+**What failed.**
+
+- Refusing a river that enters nowhere and leaves its inflow in both directions caught only 3057. Closing its northern edge then changed two other reaches, and closed their unlisted outlets. That is why
+  a line now lists the certain ones.
+- Treating every short reach as undetermined refused 28 test scenarios that run rightly.
+
+**Result**, on 600 fresh rivers (seeds from 5000): 268 were right, 329 were refused and then right, and 3 count as wrong. All three have an inflow on a plain with no channel, as above. The judge was not changed for them.
+A short reach still decides its end if no other end is in doubt.
