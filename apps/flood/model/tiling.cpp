@@ -20,6 +20,10 @@ constexpr double kMaxLoneTileCount = 128;
 constexpr double kMinLoneTileCellCount = 400 * 400;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
+/// A verified batch gets tall tiles if its two runs have this many times the ordinary tiles that occupy the pool. With
+/// fewer, a task would take most of a round, and large members would lag (journal/night-waiting.md).
+constexpr double kMinTallTileSurplus = 1.5;
+constexpr double kTallTileHeightFactor = 2;
 
 int divide_up(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 
@@ -118,6 +122,12 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
       side <= kMaxStripWidth && static_cast<double>(model_box.get_cell_count()) > 1.5 * tile_cell_count;
   const int max_width = has_one_strip ? kMaxStripWidth : kMaxTileCellCount;
   const int width = align_to_blocks({0, divide_evenly(model_box.columns.end, side, max_width)}).end;
+  // Wider tiles would have two narrow strips, and repeat more work.
+  if (has_one_strip && options.tile_size == 0 && options.verified_batch_cell_count > 0 && options.count_pool_tiles &&
+      2 * options.verified_batch_cell_count * forecast.member_count / tile_cell_count >=
+          kMinTallTileSurplus * options.count_pool_tiles()) {
+    tile_cell_count *= kTallTileHeightFactor;
+  }
   Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width, kMaxTileCellCount / width),
                 halo_width, update_count};
   if (options.tile_size == 0 && !options.is_in_batch && tiling.get_tile_count() == 1) {

@@ -46,8 +46,10 @@ struct TilingOptions {
   int tile_size = 0;
   /// Whether other forecasts supply the parallelism, so that the tiles need not be smaller than `task_ms` asks for.
   bool is_in_batch = false;
-  /// Returns how many tiles, over all members, occupy the forecast's share of the pool. It may send a request, so it is
-  /// called only if the tiling depends on it. If it is empty, the pool counts as large.
+  /// The cells of all terrains of a verified batch, and otherwise 0. Such a batch may get tiles of twice the height.
+  double verified_batch_cell_count = 0;
+  /// Returns how many tiles, over all members, occupy the pool, or the forecast's share of it unless `is_in_batch`. It
+  /// may send a request, so it is called only if the tiling depends on it. If it is empty, the pool counts as large.
   std::function<double()> count_pool_tiles;
 };
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <fstream>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "tool/batch.h"
@@ -114,9 +115,17 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
 int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, const auto& run_scenario,
                       const auto& list_sites) {
   const size_t scenario_count = options.arguments.size();
-  const TilingOptions tiling_options{.is_in_batch = scenario_count >= kMinBatchScenarioCount, .count_pool_tiles = [&] {
-                                       return count_pool_tiles(list_sites()) / static_cast<double>(scenario_count);
-                                     }};
+  const bool is_in_batch = scenario_count >= kMinBatchScenarioCount;
+  std::mutex pool_mutex;
+  std::optional<double> pool_tile_count;
+  const auto get_pool_tile_count = [&] {
+    const std::scoped_lock lock(pool_mutex);
+    if (!pool_tile_count) {
+      pool_tile_count = count_pool_tiles(list_sites());
+    }
+    return *pool_tile_count / static_cast<double>(is_in_batch ? 1 : scenario_count);
+  };
+  TilingOptions tiling_options{.is_in_batch = is_in_batch, .count_pool_tiles = get_pool_tile_count};
   Batch batch(options.arguments.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const std::string& path : options.arguments) {
@@ -132,6 +141,9 @@ int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, 
     };
     jobs.push_back({fs::path(path).stem(), estimate_cell_count(path), execute});
     configure_job(jobs.back());
+    if (is_in_batch && options.is_verified) {
+      tiling_options.verified_batch_cell_count += static_cast<double>(jobs.back().cell_count);
+    }
   }
   return batch.run_jobs(jobs);
 }

@@ -68,7 +68,7 @@ Buffer copy_visible_bytes(const Buffer& body) {
 }  // namespace
 
 Submission make_modelled_submission(const bench::ForecastScenario& scenario, const ForecastModel& model,
-                                    bool is_in_batch) {
+                                    flood::TilingOptions tiling_options) {
   const bench::Catchment& catchment = scenario.catchment;
   // The stable time step is proportional to the cell size.
   const double scale = model.round_stride;
@@ -78,8 +78,9 @@ Submission make_modelled_submission(const bench::ForecastScenario& scenario, con
       .member_count = static_cast<int>(scenario.member_count),
       .seed = catchment.seed,
       .storms = {catchment.storm_count, catchment.storm_radius_m * scale, catchment.storm_speed_m_per_s * scale}};
-  const flood::Tiling tiling = flood::make_tiling(
-      forecast, {.task_ms = scenario.task_ms, .tile_size = model.tile_size, .is_in_batch = is_in_batch});
+  tiling_options.task_ms = scenario.task_ms;
+  tiling_options.tile_size = model.tile_size;
+  const flood::Tiling tiling = flood::make_tiling(forecast, tiling_options);
   const std::vector<flood::RainSample> rain = {{0, 0}, {forecast.duration_s, forecast.duration_s * kRainMPerS}};
   Submission submission{.module_path = MODELLED_FLOOD_PATH, .name = scenario.name, .is_verified = model.is_verified};
   submission.inputs = {{std::string(flood::kForecastInputKey), encode_value(flood::ForecastInput{forecast, tiling})},

@@ -4,6 +4,7 @@
 #include <neap/client.h>
 
 #include "driver/night_scenarios.h"
+#include "model/tiling.h"
 #include "simulation_support/modelled_executor.h"
 
 namespace neap {
@@ -18,10 +19,10 @@ struct ForecastModel {
   bool is_verified = false;     ///< See Submission.
 };
 
-/// Returns the submission of `scenario`, whose inputs have their real sizes. For `is_in_batch`, see
-/// flood::TilingOptions.
+/// Returns the submission of `scenario`, whose inputs have their real sizes. `scenario` and `model` set the task
+/// time and the tile size in `tiling_options`.
 Submission make_modelled_submission(const bench::ForecastScenario& scenario, const ForecastModel& model,
-                                    bool is_in_batch);
+                                    flood::TilingOptions tiling_options);
 
 /// Returns the sequential CPU seconds that one output of a modelled forecast accounts for.
 double get_useful_work_s(const ForecastModel& model, std::string_view key, std::string_view value);

@@ -10,6 +10,7 @@
 #include "night/stall_recorder.h"
 #include "simulation_support/simulated_cluster.h"
 #include "site/cluster_status.h"
+#include "tool/pool_size.h"
 
 namespace neap {
 namespace {
@@ -263,16 +264,31 @@ class SimulatedNight {
     }
   }
 
+  /// As neap-flood's, which knows only the initial sites.
+  flood::TilingOptions make_tiling_options() const {
+    flood::TilingOptions tiling_options{.is_in_batch = scenarios_.size() > 1};
+    if (tiling_options.is_in_batch && options_.forecast.is_verified) {
+      for (const bench::ForecastScenario& scenario : scenarios_) {
+        tiling_options.verified_batch_cell_count += scenario.cell_count;
+      }
+      tiling_options.count_pool_tiles = [this] {
+        return flood::count_pool_tiles(std::vector(schedule_.get_initial_site_count(),
+                                                   SiteStatus{.worker_count = options_.benchmark.worker_count}));
+      };
+    }
+    return tiling_options;
+  }
+
   void submit_forecasts() {
     if (options_.overlaps_uploads) {
       client_.skip_third_copy_wait();
     }
+    const flood::TilingOptions tiling_options = make_tiling_options();
     const size_t early_count = std::min(kEarlyForecastCount, scenarios_.size());
     for (size_t position = 0; position < scenarios_.size(); ++position) {
       const size_t index = position < early_count ? scenarios_.size() - 1 - position : position - early_count;
       forecasts_[index] = {{"name", scenarios_[index].name}, {"upload_s", get_elapsed_s()}};
-      const Submission submission =
-          make_modelled_submission(scenarios_[index], options_.forecast, scenarios_.size() > 1);
+      const Submission submission = make_modelled_submission(scenarios_[index], options_.forecast, tiling_options);
       const ProgramUid program = client_.submit_program(submission);
       if (index == 0) {
         stall_recorder_.start_recording(simulator_, program);

@@ -115,6 +115,21 @@ TEST(TilingTest, TilesAreSmallOnlyIfThePoolWouldHaveTooFew) {
   EXPECT_EQ(count_tiles(5, 0), large_pool_count) << "the workers have yet to join";
 }
 
+TEST(TilingTest, AVerifiedBatchHasTallTilesOnlyIfThePoolKeepsEnough) {
+  const Forecast forecast{.grid = {4800, 4800}, .member_count = 8};
+  const auto make_batch_tiling = [&](double batch_cell_count, size_t site_count) {
+    const std::vector<neap::SiteStatus> sites(site_count, {.worker_count = 4});
+    return make_tiling(forecast, {.is_in_batch = true,
+                                  .verified_batch_cell_count = batch_cell_count,
+                                  .count_pool_tiles = [&] { return count_pool_tiles(sites); }});
+  };
+  const Tiling ordinary = make_batch_tiling(0, 20);
+  const Tiling tall = make_batch_tiling(100e6, 20);
+  EXPECT_EQ(tall.tile_width, ordinary.tile_width);
+  EXPECT_NEAR(tall.tile_height, 2 * ordinary.tile_height, ordinary.tile_height / 2.0);
+  EXPECT_EQ(make_batch_tiling(100e6, 420).tile_height, ordinary.tile_height);
+}
+
 TEST(TilingTest, DoesNotAskForThePoolIfTheTilingIsIndependentOfIt) {
   const auto fail = []() -> double { throw std::logic_error("count_pool_tiles was called"); };
   EXPECT_NO_THROW(make_tiling({.grid = {76, 55}, .member_count = 8}, {.count_pool_tiles = fail}));
