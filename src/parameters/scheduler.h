@@ -9,8 +9,10 @@ namespace neap::parameters {
 NEAP_PARAMETER(Duration, time_slice, 50ms, 1ms, 500ms);
 /// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
 NEAP_PARAMETER(Duration, min_backfill_time, 2ms, 100us, 20ms);
-/// The parallel loops of backfill use the cores of the workers that it leaves free: this many for a task, on average.
-NEAP_PARAMETER(double, max_backfill_thread_count, 2, 1, 8);
+/// Above 1, backfill leaves workers free for spanning collections, and its parallel loops use their cores: this many
+/// for a task, on average. A divided task costs about 9% more, so raise it only if backfill tasks are much longer than
+/// the rounds of a spanning collection (journal/night-waiting.md).
+NEAP_PARAMETER(double, max_backfill_thread_count, 1, 1, 8);
 /// A replay that has found no free worker for this long runs on other sites, although its inputs must then travel.
 NEAP_PARAMETER(Duration, max_replay_wait, 2s, 50ms, 8s);
 /// A site with no free workers has other sites run at most this many of its replayed tasks at once.
