@@ -51,7 +51,8 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
                            Shard& shard, const RecordMap& records)
     : journal_(shard),
       history_(services.platform.loop, journal_, records),
-      context_{services.platform, membership, shard, journal_, history_, checkpoint_store},
+      queue_(services.platform.loop, membership),
+      context_{services.platform, membership, shard, journal_, history_, checkpoint_store, queue_},
       ended_programs_(journal_, records),
       parts_(services.platform, shard, records),
       shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),

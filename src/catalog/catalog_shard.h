@@ -83,6 +83,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
 
   RecordJournal journal_;
   EventHistory history_;
+  ProgramQueue queue_;
   ProgramCoordinator::Context context_;
   TombstoneSet ended_programs_;
   PartTable parts_;

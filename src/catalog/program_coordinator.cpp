@@ -38,6 +38,30 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, ProgramRecord rec
   if (record_.verification) {
     verifier_.emplace(context.get_checkpoint_services(), host, record_, runs_);
   }
+  if (record_.state == ProgramState::kRunning) {
+    const bool is_queued =
+        std::ranges::all_of(record_.runs, [](const RunRecord& run) { return run.state == RunState::kWaiting; });
+    queue_entry_.emplace(context.queue, static_cast<ProgramQueue::Member&>(*this), record_, is_queued);
+  }
+}
+
+void ProgramCoordinator::enqueue_program() {
+  queue_entry_.emplace(context_.queue, static_cast<ProgramQueue::Member&>(*this), record_, true);
+  queue_entry_->schedule_admission();
+}
+
+bool ProgramCoordinator::holds_slot() const {
+  return std::ranges::any_of(runs_, [](const RunCoordinator& run) {
+    return std::ranges::any_of(std::views::values(run.get_detector().get_reports()), [](const AttemptReport& report) {
+      // A shard that has yet to report may have any number of frames.
+      return *report.has_backlog || report.attempt == AttemptId();
+    });
+  });
+}
+
+void ProgramCoordinator::start_runs() {
+  context_.platform.reach_fault_point("program.admitted");
+  handle_view_change();
 }
 
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
@@ -110,7 +134,8 @@ void ProgramCoordinator::start_program(const catalog::StartProgram& request, Res
     context_.history.record_submit_time(request.program, request.client_unix_ms);
     context_.history.declare_units(request, record_.spec.module_digest);
     save_record();
-    handle_view_change();
+    queue_entry_.emplace(context_.queue, static_cast<ProgramQueue::Member&>(*this), record_, true);
+    queue_entry_->admit_programs();
     checkpointer_.start_program(request.input_shards);
   }
   if (request.max_wait_ms > 0 && !has_ended() && checkpointer_.awaits_archive()) {
@@ -124,6 +149,9 @@ void ProgramCoordinator::handle_view_change() {
   checkpointer_.handle_view_change();
   if (record_.state == ProgramState::kClosing) {
     return publish_outcome();
+  }
+  if (is_queued()) {
+    return queue_entry_->schedule_admission();
   }
   for (RunCoordinator& run : runs_) {
     run.handle_view_change();
@@ -145,8 +173,12 @@ SiteFilter ProgramCoordinator::get_site_filter(size_t run_index) const {
 
 void ProgramCoordinator::handle_report(RunCoordinator& run, ShardId sender, AttemptReport report) {
   const AttemptReport answer{.probe_id = report.probe_id, .details = report.details};
+  const bool has_backlog = *report.has_backlog;
   run.handle_report(sender, std::move(report));
   record_probe_answer(sender, answer);
+  if (queue_entry_ && !has_backlog) {
+    queue_entry_->schedule_admission();
+  }
 }
 
 void ProgramCoordinator::record_progress() {
@@ -212,6 +244,7 @@ void ProgramCoordinator::close_program(Outcome outcome, bool is_confirmed) {
   for (RunCoordinator& run : runs_) {
     run.end_run();
   }
+  queue_entry_.reset();
   record_.state = ProgramState::kClosing;
   record_.outcome = std::move(outcome);
   record_.is_confirmed = is_confirmed;

@@ -1,7 +1,8 @@
 // The life cycle of one program, in its catalog shard.
 //
 //   kUploading  The client stores the module and the inputs, and then starts the program.
-//   kRunning    A RunCoordinator computes it. A verified program has two, whose results a RunVerifier compares.
+//   kRunning    A RunCoordinator computes it, once the ProgramQueue has admitted it. A verified program has two, whose
+//               results a RunVerifier compares.
 //   kClosing    The outcome is decided, and all runs have ended. It waits for its third copy, and for a view in which
 //               no other shard can take the program over (see ProgramCheckpointer::close_program()).
 //   kEnded      The outcome is published. The record and the output stay until the program is removed.
@@ -14,12 +15,13 @@
 
 #include "catalog/checkpoints/program_checkpointer.h"
 #include "catalog/event_history.h"
+#include "catalog/program_queue.h"
 #include "catalog/responder.h"
 #include "catalog/run_verifier.h"
 
 namespace neap {
 
-class ProgramCoordinator final : private RunHost, private ManifestHost {
+class ProgramCoordinator final : private RunHost, private ManifestHost, private ProgramQueue::Member {
  public:
   struct Context {
     Platform& platform;
@@ -28,6 +30,7 @@ class ProgramCoordinator final : private RunHost, private ManifestHost {
     RecordJournal& journal;
     EventHistory& history;
     CheckpointStore* checkpoint_store;
+    ProgramQueue& queue;
 
     CheckpointServices get_checkpoint_services() const {
       return {platform, membership, shard, journal, checkpoint_store};
@@ -93,6 +96,12 @@ class ProgramCoordinator final : private RunHost, private ManifestHost {
   void record_restart(const std::string& detail) override;
   void handle_run_result() override;
   void close_program(Outcome outcome, bool is_confirmed) override;
+  bool is_queued() const override { return queue_entry_ && queue_entry_->is_queued(); }
+  bool holds_slot() const override;
+  bool may_start() const override { return true; }
+  void start_runs() override;
+  /// No run starts an attempt until the queue admits the program.
+  void enqueue_program();
   void publish_outcome();
   /// With `omits_unfinished_runs`, they are those of the runs that have had a part in the outcome.
   ProgramCounts compute_counts(bool omits_unfinished_runs = false) const;
@@ -115,6 +124,7 @@ class ProgramCoordinator final : private RunHost, private ManifestHost {
   std::deque<RunCoordinator> runs_;
   std::optional<RunVerifier> verifier_;
   std::list<PendingRequest> pending_requests_;
+  std::optional<ProgramQueue::Entry> queue_entry_;  ///< In kRunning.
 };
 
 }  // namespace neap

@@ -83,6 +83,9 @@ catalog::Explanation ProgramCoordinator::make_explanation(const PendingRequest& 
     empty_shards.merge(run.get_checkpointer().list_empty_shards());
     waits.push_back(run.describe_wait());
   }
+  if (is_queued()) {
+    waits.insert(waits.begin() + 1, queue_entry_->describe_wait());
+  }
   if (verifier_ && record_.state == ProgramState::kRunning) {
     waits.push_back(verifier_->describe_wait());
   }

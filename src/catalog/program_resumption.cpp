@@ -70,6 +70,9 @@ void ProgramCoordinator::resume_relocated_program(const std::vector<AttemptOutpu
   if (!state.has_result) {
     // The result of a finished run may have been found wrong since an obsolete manifest was stored.
     const bool was_closing = std::exchange(record_.state, ProgramState::kRunning) == ProgramState::kClosing;
+    if (was_closing) {
+      enqueue_program();
+    }
     roll_back_runs("its record or its inputs were in a catalog shard that is unavailable",
                    was_closing || state.has_unstored_restart);
   }

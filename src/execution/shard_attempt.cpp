@@ -176,6 +176,7 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
   }
   report.activity.is_passive = execution_->is_passive();
   report.frame_count = graph.get_frame_count();
+  *report.has_backlog = execution_->runner.get_backlog_count() > 0;
   if (report.probe_id != 0) {
     execution_->runner.describe_runs(report.details);
     graph.describe_waiting_frames(report.details);
