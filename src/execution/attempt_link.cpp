@@ -1,6 +1,7 @@
 #include "execution/attempt_link.h"
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 #include "membership/program_homes.h"
 #include "parameters/execution.h"
 #include "program/run_role.h"
@@ -151,6 +152,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     is_state_changed_ = true;
   }
   for (size_t index = 0; index < result.outputs.size(); ++index) {
+    NEAP_DEFECT_FALSIFIES("wrong_output", result.outputs[index].value);
     if (get_run_role(id_.number) == RunRole::kDigest) {
       result.outputs[index].value = hash_output_value(result.outputs[index].value);
     }

@@ -1,6 +1,7 @@
 #include "memory/delta_set.h"
 
 #include "base/assert.h"
+#include "base/injected_defect.h"
 #include "task/delta_operator.h"
 
 namespace neap {
@@ -54,6 +55,7 @@ void DeltaSet::accumulate_bytes(AccessMode mode, uint32_t offset, const Buffer& 
       const bool was_intact = data.is_range_intact(run_offset, run_offset + part.size());
       combine_elements(mode, {data.get_mutable_data() + run_offset, part.size()}, part.as_span());
       data.update_checksums(run_offset, run_offset + part.size(), was_intact && part.is_intact());
+      NEAP_DEFECT_FALSIFIES("wrong_sum", data);
     }
     begin += part.size();
   }

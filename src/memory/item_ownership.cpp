@@ -126,6 +126,7 @@ void ItemOwnership::handle_message(ShardId sender, OwnershipTransfer& transfer) 
   context_.erase_ended_marks(transfer.marks);
   state.marks = std::move(transfer.marks);
   item.body = std::move(transfer.body);
+  NEAP_DEFECT_FALSIFIES("wrong_moved_item", item.body);
   // The local writer goes first, or the item could leave again unused.
   state.queue.insert(state.queue.begin(), transfer.queue.begin(), transfer.queue.end());
   state.queue.insert(state.queue.begin(), {context_.shard_id, Permission::kWrite});

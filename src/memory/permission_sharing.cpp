@@ -96,6 +96,7 @@ void PermissionSharing::grant_permission(Item& item, const PermissionRequest& re
   PermissionGrant grant{item.id, request.permission, state.value, state.marks.select_conflicting(request.permission)};
   if (request.permission == Permission::kRead && state.value.size <= kMaxSmallBodyBytes) {
     grant.small_body = item.body;
+    NEAP_DEFECT_FALSIFIES("wrong_copy", grant.small_body);
   }
   const bool is_large = is_large_copy(state, request.permission);
   const bool is_relay = !state.is_owned || tree_.is_hot_root(item.id, context_.shard_id);
@@ -279,6 +280,9 @@ void PermissionSharing::handle_message(ShardId sender, PermissionRelease& releas
   const Permission permission = state.shared_permission.value_or(Permission::kRead);
   merge_marks(*item, release.marks);
   bool is_value_undefined = false;
+  if (!release.deltas.empty() && NEAP_HAS_DEFECT("lost_operands")) {
+    release.deltas = {};
+  }
   if (const auto race = item->deltas.merge_set(release.deltas, permission)) {
     context_.host.handle_race(item->id, *race);
     is_value_undefined = true;

@@ -366,6 +366,7 @@ bool Transaction::observe_item(Item& item, const abi::Access& access) {
     return false;
   }
   snapshots_.push_back(LocalAccess::make_snapshot(item, access));
+  NEAP_DEFECT_FALSIFIES("wrong_snapshot", snapshots_.back().body);
   if (memory_.has_item_checksums && is_whole_snapshot(snapshots_.back())) {
     snapshot_checksum_ +=
         is_shared_item(item.id) ? compute_item_checksum(item.id, item.body) : item.state.value.version.low;
@@ -566,7 +567,7 @@ Transaction::Status Transaction::apply_result() {
     ItemSpace& space = get_space(write.item);
     Item& item = write.is_created ? space.create_item(write.item) : space.get_item(write.item);
     record_access(item, {write.item, write.mode});
-    if (write.is_freed || write.body) {
+    if (write.is_freed || (write.body && !(item.state.value.exists && NEAP_HAS_DEFECT("lost_write")))) {
       space.set_value(item, write.is_freed ? std::nullopt : write.body);
     }
     if (write.is_sealed && !write.is_freed) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 #include "base/overloaded.h"
 #include "execution/damage_handler.h"
 #include "task/frame_bundle.h"
@@ -191,6 +192,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth + created->origin.depth_offset};
+    NEAP_DEFECT_FALSIFIES("wrong_arguments", header.spec.arguments);
     header.initial_depth -= is_bundle(header.spec) ? 1 : 0;  // Its contents are one deeper.
     header.pool_interval = header.spec.slot_count == 0 ? intervals.take_last_interval() : PoolInterval();
     const std::optional<ItemId> anchor = select_anchor(header.spec, created->is_update, platform_.trade_offs);
@@ -422,7 +424,14 @@ void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
                                    describe_frame(header), abi::kMaxValueBytes));
     return;
   }
+  if (NEAP_HAS_DEFECT("lost_token")) {
+    return;
+  }
+  NEAP_DEFECT_FALSIFIES("wrong_token", slot.value);
   frames_.fill_slot(frame, slot_index, std::move(slot));
+  if (frame.empty_slot_count == 0 && frame.slots.size() > 1 && NEAP_HAS_DEFECT("swapped_slots")) {
+    std::swap(frame.slots[0], frame.slots[1]);
+  }
   if (header.kind == FrameKind::kKeyed) {
     previews_.remove_token(frame, slot_index);
     if (previews_.queue_if_complete(frame)) {

@@ -11,10 +11,10 @@ namespace neap::faults {
 /// In some scenarios, one host computes wrong results for some or all tasks of one program.
 class FaultySite {
  public:
-  /// `cluster` may be constructed later.
-  FaultySite(SimulatedCluster* cluster, uint64_t seed, bool always_errs)
+  /// `cluster` may be constructed later. Unless the site `always_errs`, it exists with `probability`.
+  FaultySite(SimulatedCluster* cluster, uint64_t seed, bool always_errs, double probability)
       : random_(seed),
-        is_enabled_(random_.draw_chance(0.2) || always_errs),
+        is_enabled_(random_.draw_chance(probability) || always_errs),
         always_errs_(always_errs),
         cluster_(cluster) {}
 

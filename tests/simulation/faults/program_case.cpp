@@ -73,10 +73,10 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
-       {"account_transfers", "accumulation_rounds", "checked_values", "contended_writers", "element_reuse",
-        "fast_producer", "fibonacci", "hashed_ring", "hot_items", "invalid_programs", "job_queue", "long_chains",
-        "named_item_programs", "named_operations", "racy_accesses", "random_program", "stencil", "transaction_cases",
-        "varying_fan_out"}) {
+       {"account_transfers", "accumulation_rounds", "checked_values", "contended_writers",   "element_reuse",
+        "fast_producer",     "fibonacci",           "hashed_ring",    "hot_items",           "invalid_programs",
+        "job_queue",         "long_chains",         "mixed_rounds",   "named_item_programs", "named_operations",
+        "racy_accesses",     "random_program",      "stencil",        "transaction_cases",   "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -179,6 +179,13 @@ ProgramCase ProgramGenerator::draw_accumulation_rounds() {
       make_case("accumulation_rounds", plan.seed, plan.round_count, plan.task_count, irregularity));
 }
 
+ProgramCase ProgramGenerator::draw_mixed_rounds() {
+  const size_t round_count = random_.draw_count(2, 10);
+  const size_t task_count = random_.draw_count(2, 3 * site_count_);
+  return compare_with_single_machine(
+      make_case("mixed_rounds", round_count, task_count, random_.draw_value({2, 64, 600, 5000})));
+}
+
 ProgramCase ProgramGenerator::draw_shared_array() {
   is_durable_ = true;
   const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(3, 10), random_.draw_count(2, 8)};
@@ -235,6 +242,18 @@ ProgramCase ProgramGenerator::draw_stencil() {
 ProgramCase ProgramGenerator::draw_verified_program() {
   is_durable_ = false;
   ProgramCase program = draw_stencil();
+  std::get<catalog::CreateProgram>(program.submission.front()).is_verified = true;
+  return program;
+}
+
+ProgramCase ProgramGenerator::draw_active_backup_program() {
+  using Self = ProgramGenerator;
+  is_durable_ = false;
+  const Generator generator =
+      random_.draw_value({&Self::draw_stencil, &Self::draw_stencil, &Self::draw_stencil, &Self::draw_mixed_rounds,
+                          &Self::draw_mixed_rounds, &Self::draw_accumulation_rounds, &Self::draw_contended_writers,
+                          &Self::draw_fork_join, &Self::draw_fast_producer, &Self::draw_random_accesses});
+  ProgramCase program = random_.draw_chance(0.2) ? draw_long_chains(random_.draw_count(8, 60)) : (this->*generator)();
   std::get<catalog::CreateProgram>(program.submission.front()).is_verified = true;
   return program;
 }

@@ -75,6 +75,8 @@ class ProgramGenerator {
   /// Returns programs that check the serializability of their tasks on the same named items. Call it at most once.
   std::vector<ProgramCase> draw_account_transfers();
   ProgramCase draw_verified_program();
+  /// Returns a verified program of any kind that must succeed. Some kinds do not suit active backups.
+  ProgramCase draw_active_backup_program();
   /// Returns an unverified program, which must succeed although one site falsifies every result.
   ProgramCase draw_audited_program(bool is_durable);
 
@@ -87,6 +89,7 @@ class ProgramGenerator {
   ProgramCase draw_random_accesses();
   ProgramCase draw_hot_items();
   ProgramCase draw_accumulation_rounds();
+  ProgramCase draw_mixed_rounds();
   ProgramCase draw_shared_array();
   ProgramCase draw_contended_writers();
   ProgramCase draw_element_reuse();

@@ -11,7 +11,9 @@
 #include "faults/program_workload.h"
 #include "faults/random_parameters.h"
 #include "faults/seed_range.h"
+#include "faults/witness_check.h"
 #include "membership/working_sites.h"
+#include "parameters/verification.h"
 #include "replication/shard_health.h"
 #include "simulation_support/recalling_executor.h"
 
@@ -125,6 +127,10 @@ SimulatedClusterOptions add_recalls(SimulatedClusterOptions options, uint64_t se
   return options;
 }
 
+bool has_active_backups(uint64_t seed) {
+  return is_in_range(seed, SeedRange::kActiveBackups) || is_in_range(seed, SeedRange::kActiveBackupParameters);
+}
+
 std::string describe_cluster(SimulatedCluster& cluster, const View& view) {
   const auto describe_site = [&view](SiteId site) {
     const SiteInfo* info = view.find_site(site);
@@ -160,16 +166,19 @@ class Scenario {
         has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork) || is_in_range(seed, SeedRange::kBulkTransactions)),
         has_transactions_(is_in_range(seed, SeedRange::kTransactions) ||
                           is_in_range(seed, SeedRange::kBulkTransactions)),
-        has_verified_programs_(is_in_range(seed, SeedRange::kVerification) ||
+        has_active_backups_(has_active_backups(seed)),
+        has_verified_programs_(has_active_backups_ || is_in_range(seed, SeedRange::kVerification) ||
                                is_in_range(seed, SeedRange::kVerifiedParameters)),
         has_durable_restarts_(is_in_range(seed, SeedRange::kDurableRestarts)),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
-        faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification) || has_durable_restarts_),
-        cluster_(add_recalls(
+        faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification) || has_durable_restarts_,
+                     has_active_backups_ ? 0.7 : 0.2),
+        witnesses_(&cluster_, report_.counters),
+        cluster_(add_witnesses(add_recalls(
             draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_, has_bulk_work_), seed,
-            report_)),
+            report_))),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),
@@ -193,6 +202,10 @@ class Scenario {
     simulator_.set_fault_point_hook([this](const SimulatedHost& host, std::string_view name) {
       monitor_.handle_fault_point(host, name);
       faulty_site_.record_view(monitor_.get_newest_view());
+      witnesses_.handle_fault_point(name);
+      if (name == "verification.unbalanced") {
+        fail_check("balance", "an attempt has ended with a balance other than 0, although no daemon has erred");
+      }
       if (is_injecting_) {
         injector_.handle_fault_point(host, name);
       }
@@ -240,6 +253,19 @@ class Scenario {
   }
 
  private:
+  SimulatedClusterOptions add_witnesses(const SimulatedClusterOptions& options) {
+    return has_active_backups_ ? witnesses_.observe_executors(options) : options;
+  }
+
+  ProgramCase draw_verified_program() {
+    if (!has_active_backups_) {
+      return generator_.draw_verified_program();
+    }
+    ProgramCase program = generator_.draw_active_backup_program();
+    witnesses_.watch_program(program);
+    return program;
+  }
+
   [[noreturn]] void fail_progress(const std::string& detail) {
     fail_check("progress", detail + describe_cluster(cluster_, monitor_.get_newest_view()));
   }
@@ -266,13 +292,15 @@ class Scenario {
   }
 
   void start_verified_program() {
-    ProgramCase program = generator_.draw_verified_program();
+    ProgramCase program = draw_verified_program();
     std::get<catalog::CreateProgram>(program.submission.front()).is_verification_optional = true;
     program.check_result = [this, check_output = program.check_result](const ProgramResult& result) -> std::string {
       if (result.status.phase != catalog::ProgramPhase::kSucceeded) {
         return "success";
       }
-      const bool has_restarted = result.status.checkpoint->rollback_count > 0 && has_only_graceful_faults();
+      const bool has_run_twice_instead = has_active_backups_ && result.status.verification->run_count > 1;
+      const bool has_restarted =
+          result.status.checkpoint->rollback_count > 0 && has_only_graceful_faults() && !has_run_twice_instead;
       return has_restarted ? "no rollback, since no site crashed or was cut off" : check_output(result);
     };
     programs_.start_program(std::move(program));
@@ -324,7 +352,7 @@ class Scenario {
   ProgramCase draw_faulty_site_program() {
     const bool is_verified = !faulty_site_.always_errs();
     ProgramCase program =
-        is_verified ? generator_.draw_verified_program() : generator_.draw_audited_program(has_durable_restarts_);
+        is_verified ? draw_verified_program() : generator_.draw_audited_program(has_durable_restarts_);
     program.check_result = [this, is_verified,
                             check_output = program.check_result](const ProgramResult& result) -> std::string {
       std::string expected = check_output(result);
@@ -451,6 +479,7 @@ class Scenario {
   RandomSource random_;
   bool has_bulk_work_;
   bool has_transactions_;
+  bool has_active_backups_;
   bool has_verified_programs_;
   bool has_durable_restarts_;
   bool is_progress_promised_;
@@ -460,6 +489,7 @@ class Scenario {
   HistoryRecorder recorder_;
   TaskValueObserver task_values_;
   FaultySite faulty_site_;
+  WitnessCheck witnesses_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
   InvariantMonitor monitor_;
@@ -473,9 +503,11 @@ class Scenario {
 
 ScenarioReport run_scenario(uint64_t seed, const ModuleLibrary& modules) {
   std::optional<RandomParameters> random_parameters;
-  if (is_in_range(seed, SeedRange::kParameters) || is_in_range(seed, SeedRange::kVerifiedParameters)) {
+  if (is_in_range(seed, SeedRange::kParameters) || is_in_range(seed, SeedRange::kVerifiedParameters) ||
+      is_in_range(seed, SeedRange::kActiveBackupParameters)) {
     random_parameters.emplace(seed);
   }
+  parameters::use_active_backups = has_active_backups(seed) ? 1 : 0;
   return Scenario(seed, modules).run_phases();
 }
 

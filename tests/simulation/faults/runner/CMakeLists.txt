@@ -34,7 +34,7 @@ add_test(NAME FaultSimulation.SeedsThatOnceFailed COMMAND simulate_faults --seed
 file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
 add_library(defective_objects OBJECT)
 foreach(source IN LISTS product_sources)
-  file(STRINGS ${source} switches REGEX "NEAP_HAS_DEFECT")
+  file(STRINGS ${source} switches REGEX "NEAP_HAS_DEFECT|NEAP_DEFECT_FALSIFIES")
   if(switches)
     target_sources(defective_objects PRIVATE ${source})
   endif()
@@ -51,6 +51,13 @@ target_link_libraries(directed_defects PRIVATE defective_objects GTest::gmock GT
 add_test(NAME InjectedDefect.forgotten_outcome COMMAND directed_defects)
 set_tests_properties(InjectedDefect.forgotten_outcome PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=forgotten_outcome
                      PASS_REGULAR_EXPRESSION "the outcome is never published")
+
+add_executable(daemon_error_test daemon_error_test.cpp)
+target_include_directories(daemon_error_test PRIVATE ../../dataflow)
+target_compile_definitions(daemon_error_test PRIVATE NEAP_WITH_DEFECTS NEAP_MODULE_DIRECTORY="${NEAP_MODULE_OUTPUT_DIRECTORY}")
+target_link_libraries(daemon_error_test PRIVATE defective_objects GTest::gmock GTest::gtest_main)
+add_dependencies(daemon_error_test rewritten_table)
+gtest_discover_tests(daemon_error_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 
 # Adds a test that passes if `check` (a name, or the start of an assertion) fails in some seed while `defect` is injected.
 # Further arguments are passed to simulate_defects.
