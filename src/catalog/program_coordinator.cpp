@@ -212,7 +212,12 @@ void ProgramCoordinator::handle_late_verdict(const catalog::ReportAudit& report)
   const bool is_origin_unused = report.finding != AuditFinding::kImpureModule && report.origin != kNoSite &&
                                 report.attempt_number < runs_.front().get_attempt().number &&
                                 !record_.output_sites.contains(report.origin);
-  if (is_suspect && !is_origin_unused && record_.outcome.phase == ProgramPhase::kSucceeded && !record_.is_confirmed) {
+  // An undecided verdict counts against no site, so no quarantine will refuse the results of a faulty auditor.
+  const bool is_auditor_suspect = report.finding == AuditFinding::kUndecided &&
+                                  record_.output_sites.contains(report.arbiter_site) &&
+                                  !record_.blamed_sites.contains(report.origin);
+  if (is_suspect && (!is_origin_unused || is_auditor_suspect) && record_.outcome.phase == ProgramPhase::kSucceeded &&
+      !record_.is_confirmed) {
     context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(record_.id),
                                    report.description);
     record_.log.add_line("an audit after the program's end shows that its output may be wrong: " + report.description);

@@ -25,5 +25,35 @@ TEST(EntrySiteAudit, CoversEachMicrothreadOfBothRunsAfterACrashOfOneOfTwoWorking
   }
 }
 
+TEST(EntrySiteAudit, CoversTheEntrySiteInEachShardOfARunWithSeveralSites) {
+  size_t new_shard_count = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SimulatedClusterOptions options = CheckpointFixture::make_options(6, seed);
+    options.host.limits.audit_fraction = 1e-9;
+    std::optional<std::pair<size_t, ShardId>> entry;  // Its site index and its shard.
+    std::set<std::pair<ShardId, FrameId>> audited_frames;
+    std::map<ShardId, std::vector<FrameId>> entry_site_frames;  // In the other shards.
+    options.select_error = [&](size_t index, const Task& task) {
+      entry = entry.value_or(std::pair(index, task.shard));
+      if (task.is_audit) {
+        audited_frames.emplace(task.shard, task.frame);
+      } else if (index == entry->first && task.shard != entry->second) {
+        entry_site_frames[task.shard].push_back(task.frame);
+      }
+      return 0;
+    };
+    CheckpointFixture fixture(options);
+    fixture.submit_chains({.chain_count = 6, .duration = 40s, .input_count = 0, .is_verified = true});
+    fixture.run_for(3s);
+    fixture.interrupt_power({entry->first}, 3s);
+    ASSERT_TRUE(fixture.client.wait_for_program(fixture.program, 1h).is_verified);
+    for (const auto& [shard, frames] : entry_site_frames) {
+      ++new_shard_count;
+      EXPECT_TRUE(audited_frames.contains({shard, frames.front()})) << "seed " << seed << ", shard " << shard;
+    }
+  }
+  EXPECT_GT(new_shard_count, 0);
+}
+
 }  // namespace
 }  // namespace neap
