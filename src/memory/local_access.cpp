@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/injected_defect.h"
 #include "memory/input_packing.h"
+#include "memory/value_checksum.h"
 
 namespace neap {
 namespace {
@@ -246,6 +247,9 @@ void LocalAccess::set_value(Item& item, std::optional<Buffer> body, bool is_mani
   item.state.value = {
       {loop.generate_random(), loop.generate_random()}, static_cast<uint32_t>(item.body.size()), exists};
   item.state.value.is_manifest = is_manifest;
+  if (item.id.kind == ItemKind::kInput && item.body.size() <= kMaxSmallBodyBytes) {
+    item.state.value.version.low = compute_item_checksum(item.id, item.body);  // See Transaction::observe_item().
+  }
   context_.host.handle_value_change(item, previous_body);
   item.digest_computation.reset();
   if (!NEAP_HAS_DEFECT("stale_body_identity") || !exists) {

@@ -96,7 +96,7 @@ void PermissionSharing::grant_permission(Item& item, const PermissionRequest& re
   PermissionGrant grant{item.id, request.permission, state.value, state.marks.select_conflicting(request.permission)};
   if (request.permission == Permission::kRead && state.value.size <= kMaxSmallBodyBytes) {
     grant.small_body = item.body;
-    NEAP_DEFECT_FALSIFIES("wrong_copy", grant.small_body);
+    NEAP_DEFECT_FALSIFIES(is_input ? "wrong_input" : "wrong_copy", grant.small_body);
   }
   const bool is_large = is_large_copy(state, request.permission);
   const bool is_relay = !state.is_owned || tree_.is_hot_root(item.id, context_.shard_id);

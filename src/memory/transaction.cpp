@@ -46,6 +46,15 @@ bool has_valid_directory(const ItemId& id) {
          id.directory_shard == get_catalog_shard(id.kind == ItemKind::kNamed ? uid : derive_uid(uid, id.index));
 }
 
+/// A private item and a small input have the checksum of their value in their version. The chunks of a larger input
+/// have been verified against its version or its digest.
+uint64_t get_expected_checksum(const Item& item) {
+  const bool is_small_input = item.id.kind == ItemKind::kInput && !item.identity &&
+                              item.body.size() <= kMaxSmallBodyBytes && item.body.size() == item.state.value.size;
+  return !is_shared_item(item.id) || is_small_input ? item.state.value.version.low
+                                                    : compute_item_checksum(item.id, item.body);
+}
+
 Item* find_readable_item(const ProgramMemory& memory, const ItemId& id) {
   Item* item = (is_shared_item(id) ? memory.shared_items : memory.private_items).find_item(id);
   if (item == nullptr || item->is_write_pinned || item->has_unpacking_failed) {
@@ -368,8 +377,7 @@ bool Transaction::observe_item(Item& item, const abi::Access& access) {
   snapshots_.push_back(LocalAccess::make_snapshot(item, access));
   NEAP_DEFECT_FALSIFIES("wrong_snapshot", snapshots_.back().body);
   if (memory_.has_item_checksums && is_whole_snapshot(snapshots_.back())) {
-    snapshot_checksum_ +=
-        is_shared_item(item.id) ? compute_item_checksum(item.id, item.body) : item.state.value.version.low;
+    snapshot_checksum_ += get_expected_checksum(item);
   }
   if (is_write(access.mode)) {
     seen_versions_.try_emplace(access.item, get_version(item));

@@ -1,5 +1,5 @@
-// Rounds of tasks whose output depends on all that the daemons deliver: arguments, tokens, a copy of an array, a
-// rewritten item and a sum. It checks nothing itself, so an undetected error gives a wrong output.
+// Rounds of tasks whose output depends on all that the daemons deliver: arguments, tokens, the optional input "salt",
+// a copy of an array, a rewritten item and a sum. It checks nothing itself, so an undetected error changes the output.
 // Arguments: round count, task count, and elements of each item.
 #include <neap/neap.h>
 
@@ -23,8 +23,9 @@ uint64_t hash_elements(uint64_t hash, const auto& elements) {
   return std::accumulate(elements.begin(), elements.end(), hash, mix_hash);
 }
 
-uint64_t advance_tile(neap::Context& /*context*/, uint64_t seed, neap::Read<uint64_t> source,
-                      neap::Write<uint64_t> tile, neap::Accumulate<uint64_t> target) {
+uint64_t advance_tile(neap::Context& context, uint64_t seed, neap::Read<uint64_t> source, neap::Write<uint64_t> tile,
+                      neap::Accumulate<uint64_t> target) {
+  seed = hash_elements(seed, context.read(context.get_input<uint64_t>("salt")));
   const uint64_t hash = hash_elements(hash_elements(seed, source), tile);
   std::iota(tile.begin(), tile.end(), hash);
   target.apply(hash % 2, std::vector<uint64_t>(source.size() - 1, hash));

@@ -182,8 +182,10 @@ ProgramCase ProgramGenerator::draw_accumulation_rounds() {
 ProgramCase ProgramGenerator::draw_mixed_rounds() {
   const size_t round_count = random_.draw_count(2, 10);
   const size_t task_count = random_.draw_count(2, 3 * site_count_);
-  return compare_with_single_machine(
-      make_case("mixed_rounds", round_count, task_count, random_.draw_value({2, 64, 600, 5000})));
+  ProgramCase program = make_case("mixed_rounds", round_count, task_count, random_.draw_value({2, 64, 600, 5000}));
+  const size_t input_bytes = random_.draw_value({8, 4096, 40'000});
+  add_input(program, "salt", Buffer::copy_from(std::string(input_bytes, 's')), random_.draw_chance(0.3));
+  return compare_with_single_machine(std::move(program));
 }
 
 ProgramCase ProgramGenerator::draw_shared_array() {

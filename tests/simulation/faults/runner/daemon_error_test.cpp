@@ -41,6 +41,7 @@ class DaemonError : public testing::TestWithParam<std::string_view> {
     const ProgramUid program =
         fixture.client.submit_program({.module_path = fmt::format("{}/{}.so", NEAP_MODULE_DIRECTORY, module),
                                        .arguments = {"6", "12", "64"},
+                                       .inputs = {{"salt", std::string(64, 's')}},
                                        .is_verified = design != Design::kUnverified});
     std::string output = fixture.wait_for_output(program);
     if (error_index < 0 && design == Design::kActiveBackups) {
@@ -74,8 +75,9 @@ class DaemonError : public testing::TestWithParam<std::string_view> {
 
 INSTANTIATE_TEST_SUITE_P(Errors, DaemonError,
                          testing::Values("wrong_token", "swapped_slots", "lost_token", "wrong_arguments",
-                                         "wrong_snapshot", "wrong_copy", "wrong_moved_item", "lost_write", "wrong_sum",
-                                         "lost_operands", "skipped_invalidation", "wrong_output"),
+                                         "wrong_snapshot", "wrong_copy", "wrong_input", "wrong_moved_item",
+                                         "lost_write", "wrong_sum", "lost_operands", "skipped_invalidation",
+                                         "wrong_output"),
                          [](const auto& error) { return std::string(error.param); });
 
 TEST_P(DaemonError, ChangesTheOutcomeOfAnUnverifiedProgram) {
