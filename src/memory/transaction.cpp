@@ -595,6 +595,7 @@ Transaction::Status Transaction::apply_result() {
     Item& item = space.get_item(access.item);
     space.try_permission(item, Permission::kRead);  // Marks the copy as used.
     has_read_named_item_ |= is_named_read(access);
+    snapshot_checksum_ += memory_.has_item_checksums ? get_expected_checksum(item) : 0;
     record_access(item, access);
   }
   return Status::kDone;

@@ -218,6 +218,9 @@ void FrameRunner::commit_run(Run& run) {
   }
   if (DataflowLedger& ledger = graph_.get_ledger(); ledger.is_enabled() && run.frame.header.kind != FrameKind::kFree) {
     ledger.record_snapshots(run.transaction.get_snapshot_checksum(), run.declared_items, run.requested_items);
+    for (const FusedRead& read : run.result.fusion.reads) {
+      ledger.record_snapshots(0, std::span(&run.fusion.items.at(read.item_index), 1), {});
+    }
     ledger.record_changes(run.remote_frees.empty() ? run.result.writes : run.original_writes, run.result.deltas);
     if (!dispatcher_.get_executor().is_auditable(memory_.program)) {
       link_.fail_program("it runs commands, or its module was built with the SDK of 0.1.0");

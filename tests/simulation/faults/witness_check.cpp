@@ -83,8 +83,9 @@ void WitnessCheck::record_result(const Execution& execution, TaskResult result) 
   Witnesses& witnesses = program->second;
   const SiteId first_site =
       witnesses.first_sites.try_emplace({execution.frame, compute_result_digest(result)}, execution.site).first->second;
-  if (first_site != execution.site && witnesses.confirmed_frames.insert(execution.frame).second) {
-    witnesses.confirmed_task_count += result.get_call_count();
+  if (uint64_t& call_count = witnesses.confirmed_call_counts[execution.frame];
+      first_site != execution.site && result.get_call_count() > call_count) {
+    witnesses.confirmed_task_count += result.get_call_count() - std::exchange(call_count, result.get_call_count());
   }
 }
 

@@ -33,7 +33,7 @@ class WitnessCheck {
 
   struct Witnesses {
     std::map<std::pair<FrameId, uint64_t>, SiteId> first_sites;  ///< By frame and digest.
-    std::set<FrameId> confirmed_frames;
+    std::map<FrameId, uint64_t> confirmed_call_counts;           ///< A frame may run again with other fused calls.
     uint64_t confirmed_task_count = 0;
     uint64_t checkpoint_task_limit = 0;  ///< `confirmed_task_count` at the last commit of any checkpoint.
   };
