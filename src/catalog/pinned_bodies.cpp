@@ -130,11 +130,11 @@ void PinnedBodies::end_arrival(Sha256Digest digest, const std::optional<Buffer>&
 }
 
 void PinnedBodies::release_pins(const Uid& holder) {
+  tombstones_.insert({holder});  // Even with no pin: the client of an expired upload may still be sending them.
   const auto pins = pins_.extract(holder);
   if (pins.empty()) {
     return;
   }
-  tombstones_.insert({holder});
   journal_.erase_prefix(make_record_key(kKeyPrefix, holder));
   for (const auto& [key, pin] : pins.mapped()) {
     const Sha256Digest& digest = key.first;

@@ -22,7 +22,17 @@ constexpr Duration kUploadTimeout = 200s;
 using Files = std::map<std::string, std::string>;
 
 enum class Operation : uint8_t { kPut, kGet, kSubmitStored, kSubmitDirectory };
-enum class Event : uint8_t { kDelete, kReplace, kCrash, kLeave, kPowerCut, kRecovery, kExpiry, kClientDeath };
+enum class Event : uint8_t {
+  kDelete,
+  kReplace,
+  kCrash,
+  kLeave,
+  kPowerCut,
+  kRecovery,
+  kExpiry,
+  kClientDeath,
+  kDeathAfterExpiry
+};
 
 std::string generate_body(uint32_t seed, size_t byte_count) {
   std::string body(byte_count, '\0');
@@ -102,6 +112,7 @@ class InterleavedRun {
       run_operation();
     } catch (const ClientError& error) {
       const bool may_fail = event_ == Event::kRecovery || event_ == Event::kExpiry || event_ == Event::kClientDeath ||
+                            event_ == Event::kDeathAfterExpiry ||
                             (event_ == Event::kDelete && error.get_code() == ClientError::Code::kNotFound);
       EXPECT_TRUE(may_fail && has_event_occurred()) << error.what();
       EXPECT_FALSE(fs::exists(directory_ / "output"));
@@ -157,7 +168,8 @@ class InterleavedRun {
     if (request_count_++ == request_index_) {
       inject_event();
     }
-    if (event_ == Event::kClientDeath && has_event_occurred()) {
+    if ((event_ == Event::kClientDeath && has_event_occurred()) ||
+        (event_ == Event::kDeathAfterExpiry && request_count_ > request_index_ + 3)) {
       throw ClientError(ClientError::Code::kUnavailable, "the client has died");
     }
   }
@@ -181,7 +193,7 @@ class InterleavedRun {
       }
     } else if (event_ == Event::kRecovery) {
       lose_body_replicas();
-    } else if (event_ == Event::kExpiry) {
+    } else if (event_ == Event::kExpiry || event_ == Event::kDeathAfterExpiry) {
       run_for(kUploadTimeout * 3 / 2);
     }
   }
@@ -274,8 +286,8 @@ TEST_P(DataSetInterleaving, GivesOneWholeVersionAndLeaksNoPin) {
 
 std::string format_case_name(const testing::TestParamInfo<std::tuple<Operation, Event>>& info) {
   constexpr std::array kOperationNames{"Put", "Get", "SubmitStored", "SubmitDirectory"};
-  constexpr std::array kEventNames{"Delete",   "Replace",  "Crash",  "Leave",
-                                   "PowerCut", "Recovery", "Expiry", "ClientDeath"};
+  constexpr std::array kEventNames{"Delete",   "Replace", "Crash",       "Leave",           "PowerCut",
+                                   "Recovery", "Expiry",  "ClientDeath", "DeathAfterExpiry"};
   return fmt::format("{}With{}", kOperationNames.at(static_cast<size_t>(std::get<Operation>(info.param))),
                      kEventNames.at(static_cast<size_t>(std::get<Event>(info.param))));
 }
@@ -285,7 +297,7 @@ INSTANTIATE_TEST_SUITE_P(, DataSetInterleaving,
                                                           Operation::kSubmitDirectory),
                                           testing::Values(Event::kDelete, Event::kReplace, Event::kCrash, Event::kLeave,
                                                           Event::kPowerCut, Event::kRecovery, Event::kExpiry,
-                                                          Event::kClientDeath)),
+                                                          Event::kClientDeath, Event::kDeathAfterExpiry)),
                          format_case_name);
 
 }  // namespace
