@@ -13,6 +13,7 @@ namespace {
 using checkpoint::BlockReply;
 
 constexpr Duration kHandoverQueryInterval = std::chrono::milliseconds(500);
+constexpr Duration kEvacuationPollInterval = std::chrono::milliseconds(200);
 /// The time for the first retention replies, which spare a leaver the copies of obsolete objects.
 constexpr Duration kHandoverDelay = std::chrono::milliseconds(40);
 /// A site may hold thousands of results, whose removal it normally learns of at once.
@@ -46,9 +47,9 @@ class ObjectLoader final : public checkpoint::ObjectDownload {
 
 }  // namespace
 
-CheckpointStore::CheckpointStore(Platform& platform, const Membership& membership, Messenger& messenger,
+CheckpointStore::CheckpointStore(Platform& platform, Membership& membership, Messenger& messenger,
                                  ReplicaScanner scan_replica)
-    : context_{platform, membership, messenger}, scan_replica_(std::move(scan_replica)) {
+    : context_{platform, membership, messenger, std::move(scan_replica)} {
   for (const std::string& text : platform.storage.get_file_store().list_files()) {
     if (const auto name = checkpoint::parse_file_name(text)) {
       open_program(name->program).add_existing_file(*name);
@@ -56,6 +57,11 @@ CheckpointStore::CheckpointStore(Platform& platform, const Membership& membershi
   }
   messenger.set_message_handler(Service::kCheckpoint, [this](const ProcessId& sender, const Message& message) {
     handle_envelope(sender.site, decode<checkpoint::Envelope>(message));
+  });
+  membership.add_view_handler([this](const ViewChange& /*change*/) {
+    if (!evacuation_timer_.is_pending()) {
+      poll_evacuation();
+    }
   });
 }
 
@@ -66,6 +72,7 @@ CheckpointStore::Handle CheckpointStore::store_object(const Uid& program, const 
                                                       checkpoint::ObjectUpload::Handler on_end) {
   checkpoint::BlockMap blocks;
   const BlockId root = checkpoint::split_object(contents, blocks);
+  policy.previous_holders = open_program(program).find_similar_holders(blocks);
   return std::make_unique<checkpoint::ObjectUpload>(context_, program, std::move(blocks),
                                                     checkpoint::StoreRequest{root, label, std::move(replica_range)},
                                                     std::move(policy), std::move(on_end));
@@ -130,8 +137,8 @@ void CheckpointStore::send_retention_query(const Uid& program) {
 
 bool CheckpointStore::poll_handover(bool has_no_replicas) {
   const TimePoint now = context_.platform.loop.get_time();
-  if (!handover_) {
-    handover_.emplace(context_);
+  if (!is_leaving()) {
+    (handover_ ? *handover_ : handover_.emplace(context_)).begin_leave();
     handover_start_time_ = now + kHandoverDelay;
   }
   if (!needs_file_handover(context_.membership.get_view())) {
@@ -148,9 +155,21 @@ bool CheckpointStore::poll_handover(bool has_no_replicas) {
   if (now < handover_start_time_) {
     return false;
   }
-  const auto [object_count, required_count] = handover_->advance_copies(programs_);
+  const auto [object_count, required_count, optional_end_time] = handover_->advance_copies(programs_);
   return has_no_replicas && required_count == 0 &&
-         ((object_count == 0 && receivers_.empty()) || now - handover_start_time_ >= kMaxOptionalHandoverTime);
+         ((object_count == 0 && receivers_.empty()) || now >= optional_end_time);
+}
+
+void CheckpointStore::poll_evacuation() {
+  const SiteInfo* local = context_.membership.get_view().find_site(context_.membership.get_local_process().site);
+  if (is_leaving()) {
+    return;
+  }
+  if (local == nullptr || !local->is_evacuating) {
+    return handover_.reset();
+  }
+  (handover_ ? *handover_ : handover_.emplace(context_)).advance_copies(programs_);
+  evacuation_timer_.start(kEvacuationPollInterval, [this] { poll_evacuation(); });
 }
 
 void CheckpointStore::schedule_retention_queries() {
@@ -178,43 +197,44 @@ void CheckpointStore::schedule_retention_queries() {
 void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope& envelope) {
   const Uid& program = envelope.program;
   if (const auto* reply = std::get_if<BlockReply>(&envelope.payload)) {
-    context_.block_window.handle_reply({sender, program, reply->block});
+    context_.block_requester.handle_reply({sender, program, reply->block});
   }
   std::visit(
-      Overloaded{[&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
-                 [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
-                 [&](const checkpoint::BlockProbe& probe) {
-                   if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
-                     context_.send_payload(sender, program,
-                                           checkpoint::BlockNotQueued{probe.block, probe.request_number},
-                                           Priority::kBackground);
-                   }
-                 },
-                 [&](const checkpoint::BlockNotQueued& notice) {
-                   context_.block_window.handle_unqueued_block({sender, program, notice.block}, notice.request_number);
-                 },
-                 [&](const checkpoint::RetentionQuery& query) {
-                   if (query.view_number <= context_.membership.get_view().number) {
-                     retention_handler_(sender, program, query.roots);
-                   }
-                 },
-                 [&](const checkpoint::RetentionReply& reply) { open_program(program).remove_unretained_files(reply); },
-                 [&](const checkpoint::ShardManifestQuery& query) {
-                   if (query.view_number <= context_.membership.get_view().number) {
-                     send_shard_manifests(sender, query.shard);
-                   }
-                 },
-                 [&](const checkpoint::ManifestQuery& /*query*/) {
-                   context_.send_payload(sender, program, open_program(program).find_newest_manifest());
-                 },
-                 [&](const auto& /*reply*/) {
-                   // A transfer ends only from a timer, so this removes none.
-                   for (const auto& [id, transfer] : context_.transfers) {
-                     if (transfer->get_program() == program) {
-                       transfer->handle_payload(sender, envelope.payload);
-                     }
-                   }
-                 }},
+      Overloaded{
+          [&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
+          [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request); },
+          [&](const checkpoint::HolderNotice& notice) { open_program(program).record_holders(notice); },
+          [&](const checkpoint::BlockProbe& probe) {
+            if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
+              context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block, probe.request_number},
+                                    Priority::kBackground);
+            }
+          },
+          [&](const checkpoint::BlockNotQueued& notice) {
+            context_.block_requester.handle_unqueued_block({sender, program, notice.block}, notice.request_number);
+          },
+          [&](const checkpoint::RetentionQuery& query) {
+            if (query.view_number <= context_.membership.get_view().number) {
+              retention_handler_(sender, program, query.roots);
+            }
+          },
+          [&](const checkpoint::RetentionReply& reply) { open_program(program).remove_unretained_files(reply); },
+          [&](const checkpoint::ShardManifestQuery& query) {
+            if (query.view_number <= context_.membership.get_view().number) {
+              send_shard_manifests(sender, query.shard);
+            }
+          },
+          [&](const checkpoint::ManifestQuery& /*query*/) {
+            context_.send_payload(sender, program, open_program(program).find_newest_manifest());
+          },
+          [&](const auto& /*reply*/) {
+            // A transfer ends only from a timer, so this removes none.
+            for (const auto& [id, transfer] : context_.transfers) {
+              if (transfer->get_program() == program) {
+                transfer->handle_payload(sender, envelope.payload);
+              }
+            }
+          }},
       envelope.payload);
 }
 
@@ -242,20 +262,14 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
     const auto has_same_object = [&](const auto& entry) {
       return std::get<Uid>(entry.first) == program && std::get<BlockId>(entry.first) == request.root;
     };
-    if (handover_ || (request.is_handover && (open_program(program).list_objects().contains(request.root) ||
-                                              std::ranges::any_of(receivers_, has_same_object)))) {
+    if (is_leaving() || (request.is_handover && (open_program(program).list_objects().contains(request.root) ||
+                                                 std::ranges::any_of(receivers_, has_same_object)))) {
       return context_.send_payload(
           sender, program,
           checkpoint::StoreReply{request.root, request.label.number, checkpoint::StoreReply::State::kRefused});
     }
     find_donor = exchange_donor(request.replica_range.sharing_key, program);
-    scan_replica_(request.replica_range, [&local_blocks](std::string_view /*key*/, const Message& value) {
-      for (const Buffer& attachment : value.attachments) {
-        for (const Buffer& block : checkpoint::slice_buffer(attachment)) {
-          local_blocks.emplace(checkpoint::compute_block_id(block), block);
-        }
-      }
-    });
+    local_blocks = context_.collect_replica_blocks(request.replica_range);
   }
   receivers_
       .try_emplace(key, context_, program, open_program(program), sender, request, std::move(local_blocks),
@@ -266,30 +280,31 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
                      }
                      receivers_.erase(key);
                    })
-      .first->second.report_progress();
+      .first->second.report_progress(request.transfer_class);
 }
 
-void CheckpointStore::serve_block(SiteId requester, const Uid& program, const BlockId& block) {
+void CheckpointStore::serve_block(SiteId requester, const Uid& program, const checkpoint::BlockRequest& request) {
+  const BlockId& block = request.block;
   const checkpoint::BlockTransferKey key{requester, program, block};
   if (context_.unsent_blocks.contains(key)) {
     return;
   }
   for (const auto& [id, transfer] : context_.transfers) {
-    if (transfer->get_program() == program && transfer->serve_block(requester, block)) {
+    if (transfer->get_program() == program && transfer->serve_block(requester, request)) {
       return;
     }
   }
   if (checkpoint::ProgramFiles& files = open_program(program); files.has_block(block)) {
     context_.unsent_blocks.try_emplace(key);
-    files.read_block(block, [this, key](std::optional<Buffer> contents) {
+    files.read_block(block, [this, key, request](std::optional<Buffer> contents) {
       if (!contents) {
         context_.platform.logger.warn("a checkpoint file of program {} is missing or has a checksum mismatch",
                                       format_uid(key.program));
       }
-      context_.send_block(key, std::move(contents));
+      context_.send_block(key, request.transfer_class, std::move(contents));
     });
   } else {
-    context_.send_block(key, std::nullopt);
+    context_.send_block(key, request.transfer_class, std::nullopt);
   }
 }
 

@@ -4,8 +4,9 @@
 //
 //   StoreRequest   -> StoreReply      Repeated until the holder has synced the object. The holder skips the blocks that
 //                                     are on its disk, and takes those that it can from its replica of the shard.
-//   BlockRequest   -> BlockReply      From memory or from the disk, behind all batches and tokens.
-//   BlockProbe     -> BlockNotQueued  Detects the loss of a request or a reply: see block_window.h.
+//   BlockRequest   -> BlockReply      From memory or from the disk. Both ends wait for their TransferScheduler.
+//   BlockProbe     -> BlockNotQueued  Detects the loss of a request or a reply: see block_requester.h.
+//   HolderNotice                      Tells the holders of a checkpoint's object where its other copies are.
 //   RetentionQuery -> RetentionReply  Each holder periodically asks the program's catalog shard what to keep, so a site
 //                                     that was away removes its files too.
 //   ManifestQuery  -> ManifestReply   Finds a program whose catalog shard is gone. ShardManifestQuery finds all.
@@ -24,10 +25,10 @@ class CheckpointStore {
   using Handle = std::unique_ptr<checkpoint::Transfer>;
   /// `contents` is empty if some block is on no live site, and on no holder that may return.
   using LoadHandler = absl::AnyInvocable<void(std::optional<Message> contents)>;
-  using ReplicaScanner = std::function<void(const checkpoint::ReplicaRange& range, const Storage::Visitor& visitor)>;
+  using ReplicaScanner = checkpoint::ReplicaScanner;
   using RetentionHandler = std::function<void(SiteId holder, const Uid& program, const std::set<BlockId>& roots)>;
 
-  CheckpointStore(Platform& platform, const Membership& membership, Messenger& messenger, ReplicaScanner scan_replica);
+  CheckpointStore(Platform& platform, Membership& membership, Messenger& messenger, ReplicaScanner scan_replica);
 
   [[nodiscard]] Handle store_object(const Uid& program, const Message& contents, checkpoint::ObjectLabel label,
                                     checkpoint::ReplicaRange replica_range, checkpoint::UploadPolicy policy,
@@ -45,9 +46,8 @@ class CheckpointStore {
   }
 
   /// A leaving site polls this, and from then on stores no new object. Returns whether it may exit. An object that
-  /// another active site has too prolongs the leave to at most kMaxOptionalHandoverTime.
+  /// another active site has too prolongs the leave by a limited time: see file_handover.h.
   bool poll_handover(bool has_no_replicas);
-  static constexpr Duration kMaxOptionalHandoverTime = std::chrono::seconds(2);
 
   /// To be called when a planned move of `shard` is due during an urgent checkpoint. The checkpoints of all programs
   /// together delay a move by at most kMaxMoveDelay.
@@ -66,13 +66,15 @@ class CheckpointStore {
   /// Records `program` for the next object with `sharing_key`, and returns the finder of the previous one.
   checkpoint::ObjectReceiver::DonorFinder exchange_donor(const std::optional<Sha256Digest>& sharing_key,
                                                          const Uid& program);
-  void serve_block(SiteId requester, const Uid& program, const BlockId& block);
+  void serve_block(SiteId requester, const Uid& program, const checkpoint::BlockRequest& request);
+  /// Hands over the lasting objects while the view shows this site as evacuating.
+  void poll_evacuation();
+  bool is_leaving() const { return handover_ && handover_->is_leaving(); }
   void send_retention_query(const Uid& program);
   void schedule_retention_queries();
   void send_shard_manifests(SiteId receiver, ShardId shard);
 
   checkpoint::SiteContext context_;
-  ReplicaScanner scan_replica_;
   RetentionHandler retention_handler_;
   std::map<Uid, checkpoint::ProgramFiles> programs_;
   std::map<ReceiverKey, checkpoint::ObjectReceiver> receivers_;
@@ -82,6 +84,7 @@ class CheckpointStore {
   std::optional<checkpoint::FileHandover> handover_;
   TimePoint handover_start_time_;
   TimePoint handover_query_time_ = TimePoint::min();
+  Timer evacuation_timer_{context_.platform.loop};
   Timer retention_timer_{context_.platform.loop};
 };
 

@@ -16,6 +16,14 @@ BlockId compute_block_id(const Buffer& block) {
   return {hash_bytes(std::as_bytes(block.get_checksums())), block.size()};
 }
 
+uint64_t count_block_bytes(const BlockMap& blocks) {
+  uint64_t byte_count = 0;
+  for (const auto& [block, contents] : blocks) {
+    byte_count += block.byte_count;
+  }
+  return byte_count;
+}
+
 std::vector<Buffer> slice_buffer(Buffer buffer) {
   std::vector<Buffer> slices;
   if (buffer.size() >= kMinSlicedBytes) {

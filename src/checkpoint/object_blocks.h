@@ -21,6 +21,7 @@ struct ObjectIndex {
 
 /// `block` has checksums.
 BlockId compute_block_id(const Buffer& block);
+uint64_t count_block_bytes(const BlockMap& blocks);
 /// Returns the blocks of a large buffer, or none for a small one.
 std::vector<Buffer> slice_buffer(Buffer buffer);
 /// Adds the blocks of `object` to `blocks`, and returns the root.

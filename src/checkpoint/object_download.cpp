@@ -54,14 +54,14 @@ void ObjectDownload::request_block(const BlockId& block) {
   for (const SiteId site : object_.holders) {
     const SiteInfo* info = request.lacking_sites.contains(site) ? nullptr : get_view().find_site(site);
     if (info != nullptr && info->is_live()) {
-      request.handle = get_context().block_window.request_block({site, get_program(), block});
+      request.handle = get_context().block_requester.request_block({site, get_program(), block}, transfer_class_);
       return;
     }
     may_exist |= info != nullptr && !info->is_replaced;
   }
   if (const SiteId site = may_have_moved() ? find_unasked_site() : kNoSite; site != kNoSite) {
     object_.holders.insert(object_.holders.begin(), site);
-    request.handle = get_context().block_window.request_block({site, get_program(), block});
+    request.handle = get_context().block_requester.request_block({site, get_program(), block}, transfer_class_);
   } else if (!may_exist) {
     end_download(false);
   }
@@ -80,6 +80,10 @@ bool ObjectDownload::is_waiting_for_source() const {
     requested_bytes += block.byte_count;
   }
   return !requests_.empty() && requested_bytes == window_bytes_;
+}
+
+bool ObjectDownload::needs_source() const {
+  return !requests_.empty() || (!waiting_blocks_.empty() && !has_local_block(waiting_blocks_.front()));
 }
 
 void ObjectDownload::start_timeout(Duration timeout) {
@@ -118,6 +122,7 @@ void ObjectDownload::accept_block(const BlockId& block, const Buffer& contents) 
     index_ = decode_index(contents);
     std::ranges::copy_if(std::set(index_.blocks.begin(), index_.blocks.end()), std::back_inserter(waiting_blocks_),
                          [this](const BlockId& other) { return is_block_needed(other); });
+    std::ranges::stable_partition(waiting_blocks_, [this](const BlockId& other) { return !has_local_block(other); });
   }
   handle_block(block, contents);
 }

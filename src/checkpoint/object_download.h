@@ -20,6 +20,7 @@ class ObjectDownload : public Transfer {
   /// Returns whether to ask all other live sites for a block that no holder can send.
   virtual bool may_have_moved() const { return false; }
   virtual bool is_block_needed(const BlockId& /*block*/) { return true; }
+  virtual bool has_local_block(const BlockId& /*block*/) const { return false; }
   virtual std::optional<Buffer> take_local_block(const BlockId& /*block*/) { return std::nullopt; }
   /// Returns whether the local disk has the block under another name, and is reading it.
   virtual bool read_local_block(const BlockId& /*block*/, FileStore::ReadHandler /*on_read*/) { return false; }
@@ -28,17 +29,20 @@ class ObjectDownload : public Transfer {
   /// Called once. It may destroy the download. `is_complete` is false if no holder has some block.
   virtual void handle_end(bool is_complete) = 0;
 
+  void set_transfer_class(TransferClass transfer_class) { transfer_class_ = transfer_class; }
   void finish_block(const BlockId& block);
   void end_download(bool is_complete);
   const BlockId& get_root() const { return object_.root; }
   const ObjectIndex& get_index() const { return index_; }
   /// Returns whether every block of the window has yet to arrive.
   bool is_waiting_for_source() const;
+  /// Returns whether some block has yet to arrive from a holder. Those are fetched before the local ones.
+  bool needs_source() const;
 
  private:
   struct Request {
     std::set<SiteId> lacking_sites;
-    BlockWindow::RequestHandle handle;
+    BlockRequester::RequestHandle handle;
   };
 
   void fill_window();
@@ -50,6 +54,7 @@ class ObjectDownload : public Transfer {
   void start_timeout(Duration timeout);
 
   StoredObject object_;  ///< Its first holder is the preferred one.
+  TransferClass transfer_class_ = TransferClass::kAwaited;
   ObjectIndex index_;
   std::deque<BlockId> waiting_blocks_;
   std::map<BlockId, Request> requests_;  ///< The unanswered ones.

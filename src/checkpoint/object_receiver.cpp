@@ -14,17 +14,24 @@ ObjectReceiver::ObjectReceiver(SiteContext& context, const Uid& program, Program
       files_(files),
       lease_(std::make_shared<ProgramFiles::BlockLease>(files.lease_blocks())),
       sender_(sender),
-      label_(request.label),
+      request_(request),
       local_blocks_(std::move(local_blocks)),
       find_donor_(std::move(find_donor)),
       on_end_(std::move(on_end)) {}
 
-void ObjectReceiver::report_progress() {
+void ObjectReceiver::report_progress(TransferClass transfer_class) {
+  set_transfer_class(transfer_class);
   const bool is_repetition = expiry_timer_.is_pending();
-  expiry_timer_.start(kRequestTimeout, [this] { end_request(StoreReply::State::kFetching); });
+  start_expiry_timer();
   if (is_repetition) {
     send_reply(is_waiting_for_source() ? StoreReply::State::kAwaitingBlocks : StoreReply::State::kFetching);
   }
+}
+
+void ObjectReceiver::start_expiry_timer() {
+  expiry_timer_.start(kRequestTimeout, [this] {
+    request_.is_handover && !needs_source() ? start_expiry_timer() : end_request(StoreReply::State::kFetching);
+  });
 }
 
 std::optional<Buffer> ObjectReceiver::take_local_block(const BlockId& block) {
@@ -73,14 +80,14 @@ void ObjectReceiver::handle_end(bool is_complete) {
   if (!is_complete) {
     return end_request(StoreReply::State::kRefused);
   }
-  files_.add_object(get_root(), label_, get_index(), make_write_handler([this] {
+  files_.add_object(get_root(), request_.label, request_.replica_range, get_index(), make_write_handler([this] {
                       get_platform().reach_fault_point("checkpoint.object_synced");
                       end_request(StoreReply::State::kStored);
                     }));
 }
 
 void ObjectReceiver::send_reply(StoreReply::State state) const {
-  send_payload(sender_, StoreReply{get_root(), label_.number, state, get_context().written_block_count});
+  send_payload(sender_, StoreReply{get_root(), request_.label.number, state, get_context().written_block_count});
 }
 
 void ObjectReceiver::end_request(StoreReply::State state) {

@@ -16,17 +16,19 @@ class ObjectReceiver final : public ObjectDownload {
   ObjectReceiver(SiteContext& context, const Uid& program, ProgramFiles& files, SiteId sender,
                  const StoreRequest& request, BlockMap local_blocks, DonorFinder find_donor, Callback on_end);
 
-  /// Answers a repetition of the request. The receiver ends if these stop.
-  void report_progress();
+  /// Answers a repetition of the request. The receiver ends if these stop, unless it can finish a handover alone.
+  void report_progress(TransferClass transfer_class);
 
  private:
   bool is_block_needed(const BlockId& block) override { return !files_.has_block(block); }
+  bool has_local_block(const BlockId& block) const override { return local_blocks_.contains(block); }
   std::optional<Buffer> take_local_block(const BlockId& block) override;
   bool read_local_block(const BlockId& block, FileStore::ReadHandler on_read) override;
   void handle_block(const BlockId& block, const Buffer& contents) override;
   void handle_end(bool is_complete) override;
   /// Returns a handler that does nothing once the receiver is destroyed.
   FileStore::WriteHandler make_write_handler(Callback on_synced);
+  void start_expiry_timer();
   void send_reply(StoreReply::State state) const;
   void end_request(StoreReply::State state);
 
@@ -34,7 +36,7 @@ class ObjectReceiver final : public ObjectDownload {
   /// Its weak pointers expire with the receiver.
   std::shared_ptr<ProgramFiles::BlockLease> lease_;
   SiteId sender_;
-  ObjectLabel label_;
+  StoreRequest request_;
   BlockMap local_blocks_;
   DonorFinder find_donor_;
   Callback on_end_;

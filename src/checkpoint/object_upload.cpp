@@ -3,7 +3,6 @@
 #include "base/assert.h"
 #include "checkpoint/intervals.h"
 #include "parameters/checkpoints.h"
-#include "replication/shard_health.h"
 
 namespace neap::checkpoint {
 namespace {
@@ -13,29 +12,11 @@ using namespace std::chrono_literals;
 constexpr Duration kStallTimeout = 10s;
 /// In a drain, a block may wait behind the catch-ups of hundreds of shards, and would on the link of any other holder.
 constexpr Duration kLinkStallTimeout = 60s;
-constexpr Duration kMaxPause = 20s;
-constexpr Duration kMaxUrgentPause = 10s;
 /// An object of this size does not delay a repair.
-constexpr uint64_t kMaxUnpausedBytes = uint64_t{1} << 20U;
+constexpr uint64_t kMaxUnpacedBytes = uint64_t{1} << 20U;
 constexpr size_t kMinCopyCount = 2;
 /// If so many sites refuse an extra copy, the cause is probably here.
 constexpr size_t kMaxExtraCopyAttemptCount = 8;
-
-bool is_copying_large_shard(const View& view, SiteId site, bool counts_leaves) {
-  const auto is_leaving = [&](const ProcessId& replica) {
-    return counts_leaves && view.has_process(replica) && view.sites.at(replica.site).state == SiteState::kLeaving;
-  };
-  return std::ranges::any_of(view.shards, [&](const auto& entry) {
-    const ShardConfig& config = entry.second;
-    if (config.byte_count == 0 ||
-        (!config.has_holder(site) && site != config.target_primary && site != config.target_backup)) {
-      return false;
-    }
-    const ShardHealth health = get_shard_health(view, config);
-    return !health.is_unavailable &&
-           (health.is_under_replicated || is_leaving(config.primary) || is_leaving(config.backup));
-  });
-}
 
 }  // namespace
 
@@ -48,24 +29,7 @@ ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, BlockMap bl
       substitution_time_(get_platform().loop.get_time() +
                          CheckpointIntervals(*get_platform().limits).substitution_delay),
       policy_(std::move(policy)) {
-  uint64_t byte_count = 0;
-  for (const auto& [block, contents] : blocks_) {
-    byte_count += block.byte_count;
-  }
-  if (byte_count <= kMaxUnpausedBytes) {
-    policy_.is_urgent = nullptr;
-  }
   poll_holders();
-}
-
-bool ObjectUpload::is_paused(SiteId holder) const {
-  if (holder == get_local_site() || !policy_.is_urgent) {
-    return false;
-  }
-  const bool is_urgent = policy_.is_urgent();
-  return get_platform().loop.get_time() - start_time_ < (is_urgent ? kMaxUrgentPause : kMaxPause) &&
-         (is_copying_large_shard(get_view(), get_local_site(), !is_urgent) ||
-          is_copying_large_shard(get_view(), holder, !is_urgent));
 }
 
 bool ObjectUpload::is_stalled(const Progress& progress) const {
@@ -74,26 +38,25 @@ bool ObjectUpload::is_stalled(const Progress& progress) const {
          now >= progress.change_time + kLinkStallTimeout;
 }
 
-bool ObjectUpload::serve_block(SiteId requester, const BlockId& block) {
-  const auto found = blocks_.find(block);
+bool ObjectUpload::serve_block(SiteId requester, const BlockRequest& request) {
+  const auto found = blocks_.find(request.block);
   if (found == blocks_.end() || !unfinished_holders_.contains(requester)) {
     return false;
   }
-  if (is_paused(requester)) {
-    deferral_time_ = unfinished_holders_.at(requester).change_time = get_platform().loop.get_time();
-    send_payload(requester, BlockNotQueued{block});
-    get_platform().reach_fault_point("checkpoint.upload_paused");
-  } else if (!found->second.is_intact()) {
+  if (!found->second.is_intact()) {
     timer_.start({}, [this] { std::exchange(on_end_, nullptr)(std::nullopt); });
     get_platform().reach_fault_point("checkpoint.block_damaged");
   } else {
-    get_context().send_block({requester, get_program(), block}, found->second);
+    get_context().send_block({requester, get_program(), request.block}, request.transfer_class, found->second);
   }
   return true;
 }
 
 void ObjectUpload::poll_holders() {
   timer_.start(parameters::checkpoint_upload_poll_interval, [this] { poll_holders(); });
+  if (policy_.is_urgent && count_block_bytes(blocks_) > kMaxUnpacedBytes) {
+    request_.transfer_class = policy_.is_urgent() ? TransferClass::kUrgentCopy : TransferClass::kBackgroundCopy;
+  }
   for (const auto& [site, progress] : std::map(unfinished_holders_)) {
     if (get_view().is_site_live(site) && !is_stalled(progress)) {
       send_payload(site, request_);
@@ -103,7 +66,6 @@ void ObjectUpload::poll_holders() {
   }
   // One slow disk or link must not delay the checkpoint. If a substitute is slow too, the cause is here.
   if (unfinished_holders_.size() == 1 && holders_.size() == copy_count_ && !request_.is_handover &&
-      get_platform().loop.get_time() > deferral_time_ + 2 * parameters::checkpoint_upload_poll_interval &&
       get_platform().loop.get_time() >= substitution_time_) {
     substitution_time_ = TimePoint::max();
     std::vector<SiteId> finished_holders = holders_;
@@ -120,9 +82,11 @@ void ObjectUpload::drop_holder(SiteId site) {
 }
 
 bool ObjectUpload::add_holder(const std::vector<SiteId>& other_holders) {
-  const SiteId site = policy_.extra_copy ? select_extra_holder(get_view(), *policy_.extra_copy, asked_sites_)
-                                         : select_holder(get_view(), request_.replica_range.shard, get_local_site(),
-                                                         other_holders, asked_sites_);
+  const int64_t now_unix_ms = get_platform().loop.get_unix_time_ms();
+  const SiteId site = policy_.extra_copy
+                          ? select_extra_holder(get_view(), *policy_.extra_copy, asked_sites_, now_unix_ms)
+                          : select_holder(get_view(), request_.replica_range.shard, get_local_site(), other_holders,
+                                          asked_sites_, policy_.previous_holders, now_unix_ms);
   if (site == kNoSite || (policy_.extra_copy && asked_sites_.size() >= kMaxExtraCopyAttemptCount)) {
     return false;
   }
@@ -141,12 +105,21 @@ void ObjectUpload::add_holders() {
     drop_holder(unfinished_holders_.begin()->first);
   }
   if (unfinished_holders_.empty()) {
-    timer_.start({}, [this] {
-      std::exchange(on_end_, nullptr)(holders_.size() >= std::min(copy_count_, kMinCopyCount)
-                                          ? std::optional(StoredObject{request_.root, holders_})
-                                          : std::nullopt);
-    });
+    timer_.start({}, [this] { end_upload(); });
   }
+}
+
+void ObjectUpload::end_upload() {
+  if (holders_.size() < std::min(copy_count_, kMinCopyCount)) {
+    return std::exchange(on_end_, nullptr)(std::nullopt);
+  }
+  // The copies of other objects are not replaced if a leaver omits one.
+  if (policy_.is_urgent && !policy_.extra_copy) {
+    for (const SiteId holder : holders_) {
+      send_payload(holder, HolderNotice{request_.root, holders_});
+    }
+  }
+  std::exchange(on_end_, nullptr)(StoredObject{request_.root, holders_});
 }
 
 void ObjectUpload::handle_payload(SiteId sender, const Payload& payload) {

@@ -7,16 +7,15 @@
 namespace neap::checkpoint {
 
 struct UploadPolicy {
-  /// Returns whether a deadline is near. If it is null, the upload never pauses.
+  /// Returns whether a deadline is near. If it is null, something waits for the upload, which then yields to nothing.
   std::function<bool()> is_urgent;
   /// If set, one site stores the object, and not StoredObject::kCopyCount.
   std::optional<ExtraCopy> extra_copy;
+  /// The sites that have many of the blocks on their disks. The store sets it.
+  std::set<SiteId> previous_holders = {};
 };
 
 /// Has an object stored by other sites, and replaces those that fail, refuse or stall.
-///
-/// It pauses for a limited time while either end copies a large shard after a failure or, unless the upload is urgent,
-/// for a leave. Sharing the link would prolong the time in which one more crash loses that shard.
 class ObjectUpload final : public Transfer {
  public:
   /// `object` is empty if fewer than two sites, or none for an extra copy, have stored it, or if the contents are
@@ -28,7 +27,7 @@ class ObjectUpload final : public Transfer {
                Handler on_end);
 
   void handle_payload(SiteId sender, const Payload& payload) override;
-  bool serve_block(SiteId requester, const BlockId& block) override;
+  bool serve_block(SiteId requester, const BlockRequest& request) override;
   std::set<SiteId> list_receivers() const override { return asked_sites_; }
 
  private:
@@ -39,9 +38,9 @@ class ObjectUpload final : public Transfer {
     TimePoint link_wait_time = TimePoint::min();
   };
 
-  bool is_paused(SiteId holder) const;
   bool is_stalled(const Progress& progress) const;
   void poll_holders();
+  void end_upload();
   void drop_holder(SiteId site);
   /// Returns false if no site is left.
   bool add_holder(const std::vector<SiteId>& other_holders);
@@ -53,8 +52,6 @@ class ObjectUpload final : public Transfer {
   TimePoint substitution_time_;
   UploadPolicy policy_;
   size_t copy_count_ = policy_.extra_copy ? 1 : StoredObject::kCopyCount;
-  TimePoint start_time_ = get_platform().loop.get_time();
-  TimePoint deferral_time_ = TimePoint::min();  ///< Of the last request that arrived during a pause.
   std::vector<SiteId> holders_;
   std::map<SiteId, Progress> unfinished_holders_;
   std::set<SiteId> asked_sites_;

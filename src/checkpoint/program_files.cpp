@@ -10,6 +10,7 @@ namespace neap::checkpoint {
 namespace {
 
 constexpr const char* kManifestKind = "manifest";
+constexpr uint64_t kSimilarBytesDivisor = 4;
 
 }  // namespace
 
@@ -71,21 +72,48 @@ void ProgramFiles::read_block(const BlockId& block, FileStore::ReadHandler on_re
                    });
 }
 
-void ProgramFiles::add_object(const BlockId& root, ObjectLabel label, const ObjectIndex& index,
-                              FileStore::WriteHandler on_written) {
-  objects_[{label.number, root}] = {label.is_manifest, index.blocks};
+void ProgramFiles::add_object(const BlockId& root, ObjectLabel label, const ReplicaRange& replica_range,
+                              const ObjectIndex& index, FileStore::WriteHandler on_written) {
+  objects_[{label.number, root}] = {label.is_manifest, index.blocks, replica_range};
   files_.write_file(format_name(root, label), encode(index).header, std::move(on_written));
+}
+
+void ProgramFiles::record_holders(const HolderNotice& notice) {
+  for (auto& [key, object] : objects_) {
+    if (key.second == notice.root) {
+      object.holders = notice.holders;
+    }
+  }
 }
 
 std::map<BlockId, ProgramFiles::ObjectInfo> ProgramFiles::list_objects() const {
   std::map<BlockId, ObjectInfo> infos;
   for (const auto& [key, object] : objects_) {
-    ObjectInfo& info = infos[key.second] = {{key.first, object.is_manifest}};
+    ObjectInfo& info = infos[key.second] = {{key.first, object.is_manifest}, 0, object.replica_range, object.holders};
     for (const BlockId& block : object.blocks) {
       info.byte_count += block.byte_count;
     }
   }
   return infos;
+}
+
+uint64_t ProgramFiles::count_shared_bytes(const BlockId& root, const BlockMap& blocks) const {
+  const auto entry = std::ranges::find(objects_, root, [](const auto& other) { return other.first.second; });
+  uint64_t byte_count = 0;
+  for (const BlockId& block : entry == objects_.end() ? std::span<const BlockId>() : entry->second.blocks) {
+    byte_count += blocks.contains(block) ? block.byte_count : 0;
+  }
+  return byte_count;
+}
+
+std::set<SiteId> ProgramFiles::find_similar_holders(const BlockMap& blocks) const {
+  std::set<SiteId> holders;
+  for (const auto& [root, info] : list_objects()) {
+    if (count_shared_bytes(root, blocks) >= count_block_bytes(blocks) / kSimilarBytesDivisor) {
+      holders.insert(info.holders.begin(), info.holders.end());
+    }
+  }
+  return holders;
 }
 
 ManifestReply ProgramFiles::find_newest_manifest() const {
@@ -98,6 +126,14 @@ ManifestReply ProgramFiles::find_newest_manifest() const {
 
 void ProgramFiles::remove_unretained_files(const RetentionReply& retention) {
   retention_ = retention;
+  for (auto& [key, object] : objects_) {
+    // An open object has newer holders than the retained one with the same root.
+    if (const auto entry = retention.retained_objects.find(key.second);
+        entry != retention.retained_objects.end() &&
+        (key.first < retention.min_open_number || object.holders.empty())) {
+      object.holders = entry->second;
+    }
+  }
   std::set<BlockId> used_blocks;
   std::erase_if(objects_, [&](const auto& entry) {
     const auto& [number, root] = entry.first;

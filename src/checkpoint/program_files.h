@@ -28,6 +28,8 @@ class ProgramFiles {
   struct ObjectInfo {
     ObjectLabel label;
     uint64_t byte_count = 0;
+    ReplicaRange replica_range = {};   ///< Empty after a restart.
+    std::vector<SiteId> holders = {};  ///< As far as they are known.
   };
 
   ProgramFiles(FileStore& files, const Uid& program) : files_(files), program_(program) {}
@@ -46,9 +48,15 @@ class ProgramFiles {
   /// Removes the block if it is damaged, so that the next object writes it again.
   void read_block(const BlockId& block, FileStore::ReadHandler on_read);
   /// All blocks of `index` and `root` have been written.
-  void add_object(const BlockId& root, ObjectLabel label, const ObjectIndex& index, FileStore::WriteHandler on_written);
+  void add_object(const BlockId& root, ObjectLabel label, const ReplicaRange& replica_range, const ObjectIndex& index,
+                  FileStore::WriteHandler on_written);
+  void record_holders(const HolderNotice& notice);
   /// Returns each root, with its newest label.
   std::map<BlockId, ObjectInfo> list_objects() const;
+  /// Returns the holders of the objects that have at least a quarter of the bytes of `blocks`.
+  std::set<SiteId> find_similar_holders(const BlockMap& blocks) const;
+  /// Returns the size of those of `blocks` that the object `root` has.
+  uint64_t count_shared_bytes(const BlockId& root, const BlockMap& blocks) const;
   ManifestReply find_newest_manifest() const;
   void remove_unretained_files(const RetentionReply& retention);
   /// Returns the last argument of remove_unretained_files().
@@ -58,6 +66,8 @@ class ProgramFiles {
   struct Object {
     bool is_manifest = false;
     std::vector<BlockId> blocks;
+    ReplicaRange replica_range;
+    std::vector<SiteId> holders;
   };
   using ObjectKey = std::pair<uint64_t, BlockId>;  ///< The number and the root.
 

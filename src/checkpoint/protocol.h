@@ -30,6 +30,13 @@ struct StoreRequest {
   ObjectLabel label;
   ReplicaRange replica_range;
   bool is_handover = false;  ///< The sender leaves, so a site that already has the object refuses it.
+  TransferClass transfer_class = TransferClass::kAwaited;  ///< It may change with each repetition.
+};
+
+/// An upload has ended. Until the catalog shard names the object, this is all that a holder knows of the other copies.
+struct HolderNotice {
+  BlockId root;
+  std::vector<SiteId> holders;
 };
 
 struct StoreReply {
@@ -44,6 +51,7 @@ struct StoreReply {
 
 struct BlockRequest {
   BlockId block;
+  TransferClass transfer_class = TransferClass::kAwaited;
 };
 
 struct BlockReply {
@@ -60,7 +68,7 @@ struct BlockProbe {
 /// No BlockReply follows unless the request is repeated.
 struct BlockNotQueued {
   BlockId block;
-  uint64_t request_number = 0;  ///< Of the probe that it answers, or 0. A later request is not affected.
+  uint64_t request_number = 0;  ///< Of the probe that it answers. A later request is not affected.
 };
 
 /// To the primary of the program's catalog shard.
@@ -75,8 +83,9 @@ struct RetentionReply {
   std::map<BlockId, std::vector<SiteId>> retained_objects;  ///< The holders of each root.
   /// If set, the reply says nothing about other objects, which a leaver may have handed over since the query.
   std::optional<std::set<BlockId>> queried_roots;
-  bool is_being_replaced = false;  ///< A checkpoint is being stored.
-  bool is_result = false;          ///< The program has ended, and its catalog shard can store the object again.
+  std::set<BlockId> replaced_roots;  ///< The retained objects that a checkpoint which is being stored will replace.
+  std::set<BlockId> lasting_roots;   ///< Those that no checkpoint is expected to replace.
+  bool is_result = false;            ///< The program has ended, and its catalog shard can store the object again.
 };
 
 struct ManifestQuery {};
@@ -100,7 +109,7 @@ struct ShardManifestReply {
 
 using Payload =
     std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply, ManifestQuery,
-                 ManifestReply, BlockProbe, BlockNotQueued, ShardManifestQuery, ShardManifestReply>;
+                 ManifestReply, BlockProbe, BlockNotQueued, ShardManifestQuery, ShardManifestReply, HolderNotice>;
 
 struct Envelope {
   Uid program;

@@ -12,8 +12,10 @@ struct BlockId {
   auto operator<=>(const BlockId&) const = default;
 };
 
+/// Returns whether copies on `site` count. An evacuating site is about to leave, and hands them over.
 inline bool is_site_active(const View& view, SiteId site) {
-  return view.sites.contains(site) && view.sites.at(site).state == SiteState::kActive;
+  const SiteInfo* info = view.find_site(site);
+  return info != nullptr && info->state == SiteState::kActive && !info->is_evacuating;
 }
 
 /// An immutable value on the disks of several sites: see checkpoint_store.h.

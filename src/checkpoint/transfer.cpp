@@ -12,15 +12,29 @@ void SiteContext::send_payload(SiteId receiver, const Uid& program, Payload payl
   messenger.send_message(receiver, Service::kCheckpoint, priority, std::move(message));
 }
 
-void SiteContext::send_block(const BlockTransferKey& key, std::optional<Buffer> contents) {
-  PendingSend pending_send =
-      messenger.await_send_capacity(key.peer, Priority::kBackground, [this, key, contents = std::move(contents)] {
-        send_payload(key.peer, key.program, BlockReply{key.block, contents}, Priority::kBackground);
-        unsent_blocks.erase(key);
-      });
+void SiteContext::send_block(const BlockTransferKey& key, TransferClass transfer_class,
+                             std::optional<Buffer> contents) {
+  const TransferRequest request{TransferDirection::kOutgoing, transfer_class, key.peer,
+                                contents ? contents->size() : 0};
+  PendingSend pending_send = messenger.schedule_transfer(request, [this, key, contents = std::move(contents)] {
+    send_payload(key.peer, key.program, BlockReply{key.block, contents}, Priority::kBackground);
+    unsent_blocks.erase(key);
+  });
   if (pending_send) {
     unsent_blocks[key] = std::move(pending_send);
   }
+}
+
+BlockMap SiteContext::collect_replica_blocks(const ReplicaRange& range) const {
+  BlockMap blocks;
+  scan_replica(range, [&blocks](std::string_view /*key*/, const Message& value) {
+    for (const Buffer& attachment : value.attachments) {
+      for (const Buffer& block : slice_buffer(attachment)) {
+        blocks.emplace(compute_block_id(block), block);
+      }
+    }
+  });
+  return blocks;
 }
 
 }  // namespace neap::checkpoint

@@ -1,25 +1,31 @@
 #pragma once
 
-#include "checkpoint/block_window.h"
+#include "checkpoint/block_requester.h"
+#include "checkpoint/object_blocks.h"
 
 namespace neap::checkpoint {
 
 class Transfer;
+
+using ReplicaScanner = std::function<void(const ReplicaRange& range, const Storage::Visitor& visitor)>;
 
 /// What the transfers of one site share.
 struct SiteContext {
   Platform& platform;
   const Membership& membership;
   Messenger& messenger;
+  ReplicaScanner scan_replica;
   std::map<uint64_t, Transfer*> transfers;
   uint64_t last_transfer_id = 0;
   uint64_t written_block_count = 0;
-  BlockWindow block_window{*this};
-  /// The replies that wait for the disk or for capacity in the send queue.
+  BlockRequester block_requester{*this};
+  /// The replies that wait for the disk or for the TransferScheduler.
   std::map<BlockTransferKey, PendingSend> unsent_blocks;
 
   void send_payload(SiteId receiver, const Uid& program, Payload payload, Priority priority = Priority::kControl) const;
-  void send_block(const BlockTransferKey& key, std::optional<Buffer> contents);
+  void send_block(const BlockTransferKey& key, TransferClass transfer_class, std::optional<Buffer> contents);
+  /// Returns the blocks that the local replica has in memory.
+  BlockMap collect_replica_blocks(const ReplicaRange& range) const;
 };
 
 /// An exchange with other sites about one program. Its destructor cancels it.
@@ -37,7 +43,7 @@ class Transfer {
   /// Receives every message about the program.
   virtual void handle_payload(SiteId sender, const Payload& payload) = 0;
   /// Returns whether this transfer answers the request.
-  virtual bool serve_block(SiteId /*requester*/, const BlockId& /*block*/) { return false; }
+  virtual bool serve_block(SiteId /*requester*/, const BlockRequest& /*request*/) { return false; }
   /// Returns the sites that may get files from this transfer.
   virtual std::set<SiteId> list_receivers() const { return {}; }
 

@@ -1,1 +1,1 @@
-neap_add_layer(membership USES neap_platform)
+neap_add_layer(membership USES neap_transfer)

@@ -5,6 +5,7 @@
 
 #include "membership/view.h"
 #include "platform/event_loop.h"
+#include "transfer/transfer_request.h"
 
 namespace neap {
 
@@ -24,9 +25,6 @@ enum class Service : uint8_t {
   kRetry
 };
 
-/// A send that waits for capacity. Destroying it cancels the send, which is legal inside its own callback.
-using PendingSend = std::shared_ptr<Callback>;
-
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.
 ///
 /// Delivery is at most once, and in order for one receiver, service and priority except around an interruption. A
@@ -45,14 +43,28 @@ class Messenger {
   /// protocols still need a timeout.
   virtual void add_interruption_handler(InterruptionHandler handler) = 0;
 
-  /// Returns whether the send queue of `priority` to `receiver` is below its limit, and no other sender waits for it.
-  /// send_message() ignores that limit, so a sender of bulk data asks before each message.
+  /// Returns whether the send queue of `priority` to `receiver` is below its limit, and no tokens wait for it.
   virtual bool has_send_capacity(SiteId /*receiver*/, Priority /*priority*/) const { return true; }
-  /// Calls `send`, which may send one message: inside this call if has_send_capacity(), and then returns null, or else
-  /// after the senders that already wait.
-  [[nodiscard]] virtual PendingSend await_send_capacity(SiteId /*receiver*/, Priority /*priority*/, Callback send) {
-    send();
+  /// Calls `start` when it is the turn of `request`, which may be inside this call: see transfer_scheduler.h.
+  /// send_message() never waits, so a sender of bulk data calls this for each message.
+  ///
+  /// For an outgoing transfer, `start` may send one message, and the result is null if it has been called. For an
+  /// incoming one, `start` requests the data, and the caller keeps the result until that has arrived. Such a result
+  /// must not outlive the messenger.
+  [[nodiscard]] virtual PendingSend schedule_transfer(const TransferRequest& /*request*/, Callback start) {
+    start();
     return nullptr;
+  }
+  /// Reports bulk data that has crossed the link without schedule_transfer(), so that lower classes yield to it.
+  virtual void record_transfer(TransferDirection /*direction*/, TransferClass /*transfer_class*/,
+                               size_t /*byte_count*/) {}
+
+  /// As schedule_transfer(), for an outgoing message of unknown size to which no other class yields.
+  [[nodiscard]] PendingSend await_send_capacity(SiteId receiver, Priority priority, Callback send) {
+    return schedule_transfer(
+        {TransferDirection::kOutgoing,
+         priority == Priority::kBackground ? TransferClass::kAwaited : TransferClass::kTokens, receiver},
+        std::move(send));
   }
 };
 

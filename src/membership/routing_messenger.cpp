@@ -67,12 +67,12 @@ void RoutingMessenger::send_message(SiteId receiver, Service service, Priority p
   }
 }
 
-PendingSend RoutingMessenger::await_send_capacity(SiteId receiver, Priority priority, Callback send) {
-  return has_send_capacity(receiver, priority) ? Messenger::await_send_capacity(receiver, priority, std::move(send))
-                                               : limiter_.await_capacity(receiver, priority, std::move(send));
+PendingSend RoutingMessenger::schedule_transfer(const TransferRequest& request, Callback start) {
+  return request.peer == site_ ? Messenger::schedule_transfer(request, std::move(start))
+                               : scheduler_.schedule_transfer(request, std::move(start));
 }
 
-SendLimiter::NetworkQueue RoutingMessenger::read_send_queue(SiteId receiver, Priority priority) const {
+TransferScheduler::NetworkQueue RoutingMessenger::read_send_queue(SiteId receiver, Priority priority) const {
   const auto route = relayed_routes_.find(receiver);
   const SiteId first_hop = route != relayed_routes_.end() ? route->second.relay : receiver;
   return {first_hop, transport_.get_queued_bytes(first_hop, priority)};

@@ -20,8 +20,8 @@
 
 #include "membership/local_membership.h"
 #include "membership/overlay_router.h"
-#include "membership/send_limiter.h"
 #include "membership/site_transport.h"
+#include "transfer/transfer_scheduler.h"
 
 namespace neap {
 
@@ -35,9 +35,12 @@ class RoutingMessenger final : public Messenger {
   void set_message_handler(Service service, MessageHandler handler) override;
   void add_interruption_handler(InterruptionHandler handler) override;
   bool has_send_capacity(SiteId receiver, Priority priority) const override {
-    return limiter_.has_capacity(receiver, priority);
+    return scheduler_.has_send_capacity(receiver, priority);
   }
-  PendingSend await_send_capacity(SiteId receiver, Priority priority, Callback send) override;
+  PendingSend schedule_transfer(const TransferRequest& request, Callback start) override;
+  void record_transfer(TransferDirection direction, TransferClass transfer_class, size_t byte_count) override {
+    scheduler_.record_transfer(direction, transfer_class, byte_count);
+  }
 
   void send_membership_message(SiteId receiver, const MembershipMessage& message);
   /// Passes a message from another site to the handler of `service`.
@@ -78,7 +81,7 @@ class RoutingMessenger final : public Messenger {
   };
 
   void send_on_path(SiteId receiver, Service service, Priority priority, Message message);
-  SendLimiter::NetworkQueue read_send_queue(SiteId receiver, Priority priority) const;
+  TransferScheduler::NetworkQueue read_send_queue(SiteId receiver, Priority priority) const;
   DirectPathUse& get_direct_path_use(SiteId peer);
   void record_direct_send(SiteId peer);
   bool is_directly_confirmed(SiteId peer) const;
@@ -104,7 +107,7 @@ class RoutingMessenger final : public Messenger {
   std::function<void(SiteId site)> on_refused_;
   LocalMessenger loopback_;
   OverlayRouter overlay_;
-  SendLimiter limiter_{platform_, std::bind_front(&RoutingMessenger::read_send_queue, this)};
+  TransferScheduler scheduler_{platform_, std::bind_front(&RoutingMessenger::read_send_queue, this)};
   std::vector<InterruptionHandler> interruption_handlers_;
 
   std::map<SiteId, RelayedRoute> relayed_routes_;

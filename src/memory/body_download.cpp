@@ -9,8 +9,6 @@ using namespace std::chrono_literals;
 
 /// The downloads of a site share this many outstanding chunks, but each has at least one.
 constexpr size_t kSiteWindowChunkCount = 6;
-/// An office link carries this in 16 ms.
-constexpr size_t kMaxReservedBytes = size_t{2} << 20U;
 constexpr Duration kProbeInterval = 200ms;
 /// A site that receives fewer chunks in a probe interval, about 170 Mbit/s, may be below a slow holder.
 constexpr uint64_t kMinChunksPerProbeInterval = 16;
@@ -51,46 +49,34 @@ BodyDownload::BodyDownload(BodyExchangeContext& context, const ChunkedBody& body
   if (holders_.empty() && body.get_chunk_count() > 1) {
     first_reader_ = reader;
   }
-  queue_position_ = context_.queued_downloads.insert(context_.queued_downloads.end(), this);
+  // All downloads share one queue, since their sources change.
+  reservation_ = context_.messenger.schedule_transfer({TransferDirection::kIncoming, TransferClass::kAwaited, kNoSite,
+                                                       std::min<size_t>(body.get_size(), ChunkedBody::kChunkBytes)},
+                                                      [this] { start_download(); });
   // An input spreads along a tree of its readers, which a queued download would hold up.
-  if (context_.reserved_bytes < kMaxReservedBytes || owner <= kCatalogShardCount) {
+  if (owner <= kCatalogShardCount) {
     start_download();
-    request_chunks();
   }
+  request_chunks();
 }
 
-BodyDownload::~BodyDownload() {
-  if (queue_position_) {
-    context_.queued_downloads.erase(*queue_position_);
-  } else {
-    --context_.download_count;
-    release_reservation();
-  }
-}
+BodyDownload::~BodyDownload() { context_.download_count -= is_started_ ? 1 : 0; }
 
 void BodyDownload::start_download() {
-  if (!queue_position_) {
+  if (std::exchange(is_started_, true)) {
     return;
   }
-  context_.queued_downloads.erase(*queue_position_);
-  queue_position_.reset();
   ++context_.download_count;
-  reserved_bytes_ = std::min<size_t>(body_.get_size(), ChunkedBody::kChunkBytes);
-  context_.reserved_bytes += reserved_bytes_;
   probed_chunk_count_ = context_.received_chunk_count;
   retry_timer_.start({}, [this] { request_chunks(); });
   probe_timer_.start(kProbeInterval, [this] { probe_slow_requests(); });
 }
 
-void BodyDownload::release_reservation() {
-  context_.reserved_bytes -= std::exchange(reserved_bytes_, 0);
-  while (!context_.queued_downloads.empty() && context_.reserved_bytes < kMaxReservedBytes) {
-    context_.queued_downloads.front()->start_download();
-  }
-}
-
 void BodyDownload::handle_chunk(uint32_t index) {
   ++context_.received_chunk_count;
+  if (index > 0) {
+    context_.messenger.record_transfer(TransferDirection::kIncoming, TransferClass::kAwaited, ChunkedBody::kChunkBytes);
+  }
   has_recent_chunk_ = true;
   first_reader_ = kNoShard;
   if (const auto request = requests_.find(index); request != requests_.end()) {
@@ -151,7 +137,7 @@ void BodyDownload::handle_interruption(SiteId peer) {
 }
 
 void BodyDownload::request_chunks() {
-  if (queue_position_) {
+  if (!is_started_) {
     return;
   }
   while (body_.has_chunk(first_missing_index_)) {
@@ -225,7 +211,7 @@ void BodyDownload::fail_request(Requests::iterator request, bool is_source_aband
 
 void BodyDownload::probe_slow_requests() {
   if (!std::exchange(has_recent_chunk_, false)) {
-    release_reservation();  // A stalled source must not delay the other downloads.
+    reservation_.reset();  // A stalled source must not delay the other downloads.
   }
   const uint64_t chunk_count = context_.received_chunk_count - probed_chunk_count_;
   probed_chunk_count_ = context_.received_chunk_count;

@@ -11,16 +11,12 @@
 
 namespace neap {
 
-class BodyDownload;
-
 /// What the downloads of one site share.
 struct BodyExchangeContext {
   Platform& platform;
   const Membership& membership;
   Messenger& messenger;
   size_t download_count = 0;  ///< Without the queued ones.
-  size_t reserved_bytes = 0;
-  std::list<BodyDownload*> queued_downloads = {};
   uint64_t received_chunk_count = 0;
 
   void send_message(SiteId receiver, Priority priority, const BodyMessage& message) const;
@@ -28,8 +24,8 @@ struct BodyExchangeContext {
 
 /// Requests the missing chunks of one body, and replaces the sources that fail.
 ///
-/// Downloads start in order, each when it can reserve a chunk of the site's window. Otherwise the replies for thousands
-/// of bodies would queue ahead of the site's other messages, and all bodies would be complete only at the end.
+/// Downloads start in order, each when the TransferScheduler admits its first chunk. Otherwise the replies for
+/// thousands of bodies would queue ahead of the site's other messages, and all would be complete only at the end.
 class BodyDownload {
  public:
   /// `reader` is the local shard that needs the body, if the readers of other programs may share it.
@@ -44,7 +40,7 @@ class BodyDownload {
   /// The owner of a value can change while the value does not.
   void set_owner(ShardId owner) { owner_.shard = owner; }
 
-  /// Starts a queued download even if the window is full.
+  /// Starts a queued download ahead of its turn.
   void start_download();
   /// The chunk has been added to the body.
   void handle_chunk(uint32_t index);
@@ -73,8 +69,6 @@ class BodyDownload {
 
   using Requests = std::map<uint32_t, Request>;
 
-  /// Starts the queued downloads that then fit.
-  void release_reservation();
   void request_chunks();
   /// Returns null if no source can be asked now.
   Source* select_source();
@@ -94,8 +88,8 @@ class BodyDownload {
   Source owner_;
   ShardId first_reader_ = kNoShard;  ///< See ChunkRequest. The first chunk or redirect clears it.
   Requests requests_;                ///< By chunk index.
-  std::optional<std::list<BodyDownload*>::iterator> queue_position_;
-  size_t reserved_bytes_ = 0;
+  PendingSend reservation_;
+  bool is_started_ = false;
   bool has_recent_chunk_ = false;
   uint32_t first_missing_index_ = 0;
   uint64_t probed_chunk_count_;  ///< The site's `received_chunk_count` when `probe_timer_` started.

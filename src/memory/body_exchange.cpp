@@ -248,6 +248,8 @@ void BodyExchange::complete_slices(const ChunkedBody& whole) {
 
 void BodyExchange::send_chunk(SiteId receiver, Entry& entry, const ChunkData& chunk, Priority priority) const {
   if (chunk.data.is_intact()) {
+    // The requester's window bounds the chunks, and a ChunkMiss must not overtake one. So they do not wait.
+    context_.messenger.record_transfer(TransferDirection::kOutgoing, TransferClass::kAwaited, chunk.data.size());
     context_.send_message(receiver, priority, chunk);
   } else {
     context_.send_message(receiver, Priority::kControl, ChunkMiss{chunk.chunk});

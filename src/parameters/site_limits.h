@@ -13,9 +13,9 @@ struct SiteLimits {
   /// Programs that send on a channel pause while this much of it is unacknowledged. It is two send windows, so that a
   /// throttled channel still keeps its link busy.
   size_t max_channel_bytes = size_t{16} << 20U;
-  /// Senders of bulk data wait while this much of their priority is queued for the receiving site: see SendLimiter.
+  /// Senders of bulk data wait while this much of their priority is queued for a site: see TransferScheduler.
   size_t max_queued_bytes = size_t{8} << 20U;
-  /// The checkpoint blocks that a site has requested from other sites, over all objects: see checkpoint::BlockWindow.
+  /// The blocks or bodies of one class that a site has requested from other sites: see TransferScheduler.
   size_t max_requested_block_bytes = size_t{4} << 20U;
   /// An absent collection element is reclaimed after this many others, so that one that is reused soon stays local.
   size_t absent_element_batch_size = 1024;

@@ -47,6 +47,7 @@ bool add_parameter(std::string_view name, Value& value, std::type_identity_t<Val
 #include "parameters/replication.h"
 #include "parameters/scheduler.h"
 #include "parameters/site_limits.h"
+#include "parameters/transfer.h"
 #include "parameters/verification.h"
 
 namespace neap::parameters {

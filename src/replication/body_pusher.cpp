@@ -19,7 +19,8 @@ void BodyPusher::push_body(SiteId destination, ShardId receiver, uint64_t id, co
     schedule_erasure(push, {});
     return;
   }
-  push->pending_send = context_.get_messenger().await_send_capacity(destination, Priority::kBackground, [this, push] {
+  const TransferRequest request{TransferDirection::kOutgoing, TransferClass::kAwaited, destination, body.size()};
+  push->pending_send = context_.get_messenger().schedule_transfer(request, [this, push] {
     context_.send_payload(push->destination, push->receiver, Priority::kBackground,
                           PushedBody{context_.get_id(), push->id, push->body});
   });

@@ -4,12 +4,13 @@
 
 #include "base/codec.h"
 #include "parameters/replication.h"
+#include "replication/shard_health.h"
 
 namespace neap::replication {
 
 BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
                                 BodyPriority priority) {
-  BodyHandle handle(new Body{next_id_++, buffer, sent_bytes_counter},
+  BodyHandle handle(new Body{next_id_++, buffer, sent_bytes_counter, priority},
                     [this](Body* body) { release_body(*std::unique_ptr<Body>(body)); });
   (priority == BodyPriority::kUrgent ? urgent_bodies_ : ordinary_bodies_).emplace_back(handle);
   return handle;
@@ -52,10 +53,33 @@ bool BodySender::are_bodies_held(std::span<const BodyHandle> bodies) {
   return std::all_of(bodies.rbegin(), bodies.rend(), [](const BodyHandle& body) { return body->is_held; });
 }
 
+TransferClass BodySender::select_transfer_class() const {
+  const View& view = context_.get_view();
+  const ShardConfig& config = context_.get_config();
+  const auto is_leaving = [&view](const ProcessId& replica) {
+    return view.has_process(replica) && view.sites.at(replica.site).state == SiteState::kLeaving;
+  };
+  if (is_leaving(config.primary) || is_leaving(config.backup) || get_shard_health(view, config).is_under_replicated) {
+    return TransferClass::kReplica;
+  }
+  const auto has_urgent_body = [](const std::vector<std::weak_ptr<Body>>& bodies) {
+    return std::ranges::any_of(bodies, [](const std::weak_ptr<Body>& body) {
+      return !body.expired() && body.lock()->priority == BodyPriority::kUrgent;
+    });
+  };
+  return !urgent_bodies_.empty() || std::ranges::any_of(sent_bodies_, has_urgent_body) ? TransferClass::kAwaited
+                                                                                       : TransferClass::kUrgentCopy;
+}
+
 void BodySender::send_bodies() {
+  if (urgent_bodies_.empty() && ordinary_bodies_.empty() && released_ids_.empty()) {
+    return;
+  }
+  const TransferClass transfer_class = select_transfer_class();
+  window_.set_transfer_class(transfer_class);
   // A second entry keeps the link busy while the receipt for a body larger than the window returns.
   while (window_.get_queued_bytes() < parameters::body_window_bytes || sent_bodies_.size() < 2) {
-    BodyEntry entry{.released_ids = std::exchange(released_ids_, {})};
+    BodyEntry entry{.released_ids = std::exchange(released_ids_, {}), .transfer_class = transfer_class};
     std::vector<std::weak_ptr<Body>> bodies;
     for (size_t entry_bytes = 0; entry_bytes < kEntryBytes / 2;) {
       const BodyHandle body = take_unsent_body();
@@ -94,6 +118,8 @@ void BodySender::handle_receipt(const Receipt& receipt) {
 Receipt BodyReceiver::handle_segment(const Segment& segment) noexcept {
   for (const Message& message : window_.accept_entries(segment)) {
     const auto entry = decode<BodyEntry>(message);
+    context_.get_messenger().record_transfer(TransferDirection::kIncoming, entry.transfer_class,
+                                             message.get_byte_count());
     bodies_.insert(entry.bodies.begin(), entry.bodies.end());
     for (const uint64_t id : entry.released_ids) {
       bodies_.erase(id);

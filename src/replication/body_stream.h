@@ -18,6 +18,7 @@ namespace neap::replication {
 struct BodyEntry {
   std::vector<std::pair<uint64_t, Buffer>> bodies;
   std::vector<uint64_t> released_ids;
+  TransferClass transfer_class = TransferClass::kUrgentCopy;
 };
 
 /// Urgent bodies overtake ordinary ones, but leave them a share of the stream.
@@ -29,6 +30,7 @@ class BodySender {
     uint64_t id = 0;
     Buffer buffer;
     uint64_t ReplicationCounters::*sent_bytes_counter = nullptr;
+    BodyPriority priority = BodyPriority::kOrdinary;
     bool is_sent = false;
     bool is_held = false;  ///< The follower has acknowledged it.
   };
@@ -56,6 +58,7 @@ class BodySender {
   void release_body(const Body& body);
   /// Returns null if none is left.
   BodyHandle take_unsent_body();
+  TransferClass select_transfer_class() const;
 
   const ShardContext& context_;
   SendWindow window_;
@@ -73,12 +76,15 @@ using BodyHandle = BodySender::BodyHandle;
 
 class BodyReceiver {
  public:
+  explicit BodyReceiver(const ShardContext& context) : context_(context) {}
+
   /// Returns the receipt to send. A malformed entry ends the process, since it already counts as received.
   Receipt handle_segment(const Segment& segment) noexcept;
   /// Puts the bodies that `part` names into its changes. Returns false if one of them is unknown.
   bool resolve_references(LogPart& part) const;
 
  private:
+  const ShardContext& context_;
   ReceiveWindow window_;
   absl::flat_hash_map<uint64_t, Buffer> bodies_;
 };

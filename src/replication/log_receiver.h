@@ -53,7 +53,7 @@ class LogReceiver final : private FollowedShard {
   ProcessId primary_;
   uint64_t stream_id_;
   ReceiveWindow window_;
-  BodyReceiver bodies_;
+  BodyReceiver bodies_{context_};
   bool needs_snapshot_;
   VersionedRecords prefetched_records_;
   VersionedRecords partial_snapshot_;

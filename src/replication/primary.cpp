@@ -287,7 +287,11 @@ void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
                      inbox_.deliver_segment(sender.site, segment, *state_machine_);
                    }
                  },
-                 [&](const PushedBody& pushed) { previews_.add_body(pushed); },
+                 [&](const PushedBody& pushed) {
+                   context_.get_messenger().record_transfer(TransferDirection::kIncoming, TransferClass::kAwaited,
+                                                            pushed.body.size());
+                   previews_.add_body(pushed);
+                 },
                  [&](const PushReceipt& receipt) { outbox_.handle_receipt(receipt); },
                  [&](const ChannelReceipt& receipt) { outbox_.handle_receipt(receipt); },
                  [&](const LoanNotice& notice) { borrower_.count_bytes(sender, notice.byte_count); },

@@ -10,7 +10,7 @@ SendWindow::SendWindow(const ShardContext& context, const ProcessId& receiver, P
                        Transmitter transmit)
     : context_(context),
       receiver_(receiver),
-      priority_(priority),
+      transfer_class_(priority == Priority::kBackground ? TransferClass::kAwaited : TransferClass::kTokens),
       transmit_(std::move(transmit)),
       first_index_(first_index),
       next_index_(first_index),
@@ -21,22 +21,24 @@ void SendWindow::append_entry(Message entry) {
   entries_.push_back(std::move(entry));
 }
 
-void SendWindow::send_entries() {
-  Messenger& messenger = context_.get_messenger();
-  while (!pending_send_ && has_sendable_entry()) {
-    if (messenger.has_send_capacity(receiver_.site, priority_)) {
-      send_segment();
-    } else {
-      pending_send_ = messenger.await_send_capacity(receiver_.site, priority_, [this] { resume_sending(); });
-    }
+void SendWindow::set_transfer_class(TransferClass transfer_class) {
+  if (std::exchange(transfer_class_, transfer_class) != transfer_class && std::exchange(pending_send_, nullptr)) {
+    send_entries();
   }
 }
 
-void SendWindow::resume_sending() {
-  pending_send_.reset();
-  if (has_sendable_entry()) {
-    send_segment();
-    send_entries();
+void SendWindow::send_entries() {
+  while (!pending_send_ && has_sendable_entry()) {
+    const TransferRequest request{TransferDirection::kOutgoing, transfer_class_, receiver_.site,
+                                  entries_[next_index_ - first_index_].get_byte_count()};
+    pending_send_ = context_.get_messenger().schedule_transfer(request, [this] {
+      if (has_sendable_entry()) {
+        send_segment();
+      }
+      if (std::exchange(pending_send_, nullptr)) {
+        send_entries();
+      }
+    });
   }
 }
 

@@ -5,7 +5,7 @@
 // further reports of the same gap. A timeout sends only an empty segment, which queues behind the data. Entries are
 // therefore resent when they are lost, and never because they are slow.
 //
-// Each segment also waits for capacity in the send queue, which the windows of all shards share.
+// Each segment also waits for the TransferScheduler, which the windows of all shards share.
 #pragma once
 
 #include <deque>
@@ -37,6 +37,8 @@ class SendWindow {
   /// Sends every unacknowledged entry again, for a new receiver.
   void resend_entries();
   void send_probe();
+  /// For a window of Priority::kBackground. It applies to the entries that have not been sent.
+  void set_transfer_class(TransferClass transfer_class);
   /// Asks for a receipt although no entry is unacknowledged, since an earlier sender may have sent further ones.
   void request_receipt() { transmit_({attempt_, first_index_, {}}); }
   /// Counts the next entry as acknowledged. Requires that all earlier ones are.
@@ -52,12 +54,11 @@ class SendWindow {
  private:
   bool has_sendable_entry() const { return next_index_ < get_appended_count() && in_flight_bytes_ < kWindowBytes; }
   void send_segment();
-  void resume_sending();
   void rewind_to(uint64_t index);
 
   const ShardContext& context_;
   const ProcessId& receiver_;
-  Priority priority_;
+  TransferClass transfer_class_;
   Transmitter transmit_;
   PendingSend pending_send_;
   std::deque<Message> entries_;

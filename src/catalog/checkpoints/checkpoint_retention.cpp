@@ -51,11 +51,20 @@ void ProgramCheckpointer::revoke_replaced_manifests() {
 
 checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, const std::set<BlockId>& roots) {
   const View& view = services_.get_view();
-  const bool has_other_checkpoint = std::ranges::any_of(
-      runs_, [this](const RunCheckpointer* run) { return run != round_run_ && run->get_state().checkpoint; });
-  checkpoint::RetentionReply reply{.min_open_number = get_min_open_number(),
-                                   .queried_roots = roots,
-                                   .is_being_replaced = round_ && round_->get_cut().is_stored && !has_other_checkpoint};
+  checkpoint::RetentionReply reply{.min_open_number = get_min_open_number(), .queried_roots = roots};
+  const bool is_storing = round_ && round_->get_cut().is_stored;
+  reply.lasting_roots = roots;
+  for (RunCheckpointer* run : runs_) {
+    const std::optional<Checkpoint>& checkpoint = run->get_state().checkpoint;
+    if (!checkpoint || run->get_host().get_task_count() <= run->get_state().status.task_count) {
+      continue;
+    }
+    for (const StoredObject& part : std::views::values(checkpoint->parts)) {
+      if (reply.lasting_roots.erase(part.root) > 0 && is_storing && run == round_run_) {
+        reply.replaced_roots.insert(part.root);
+      }
+    }
+  }
   for (StoredObject* object : list_objects(state_)) {
     if (!roots.contains(object->root)) {
       continue;
@@ -74,6 +83,7 @@ checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, co
       reply.retained_objects[object->root] = object->holders;
     }
   }
+  std::erase_if(reply.lasting_roots, [&reply](const BlockId& root) { return !reply.retained_objects.contains(root); });
   reply.is_result = state_.has_result && state_.inputs.empty() && !reply.retained_objects.empty();
   return reply;
 }

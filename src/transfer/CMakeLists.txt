@@ -1,0 +1,1 @@
+neap_add_layer(transfer USES neap_platform)

@@ -1,0 +1,1 @@
+neap_add_test(transfer_simulation_test USES neap_transfer neap_platform_simulation)
