@@ -236,6 +236,8 @@ void add_site_commands(CLI::App& app, Invocation& invocation) {
   site.add_option("--advertise", options.advertise_address, "Address at which others reach this site")
       ->type_name("HOST:PORT")
       ->check(check_address);
+  site.add_option("--leave-time-file", options.leave_time_file, "File that announces the Unix time of a planned stop")
+      ->type_name("FILE");
   site.add_option("--counter-file", options.counter_file, "CSV file that records the site's counters")
       ->type_name("FILE");
   site.add_option("--counter-interval-ms", options.counter_interval_ms, "Interval between its lines")

@@ -12,6 +12,12 @@ constexpr Duration kMaxSyncAge = std::chrono::seconds(4);
 constexpr Duration kLeaderPollInterval = std::chrono::milliseconds(100);
 /// Voters whose disks commit within this time also finish an election.
 constexpr Duration kMaxCommitTime = std::chrono::seconds(1);
+/// After the second stall that ends in a withdrawal, and twice as long after each further one.
+constexpr Duration kMinReturnDelay = std::chrono::seconds(15);
+constexpr Duration kMaxReturnDelay = std::chrono::minutes(2);
+/// A site that has been back for this long starts again with no delay.
+constexpr Duration kBackoffResetTime = std::chrono::minutes(10);
+constexpr Duration kReturnPollInterval = std::chrono::milliseconds(250);
 
 bool is_process_live(const View& view, const ProcessId& process) {
   return view.has_process(process) && view.is_site_live(process.site);
@@ -35,8 +41,7 @@ bool may_withdraw(const View& view, SiteId site) {
     return !entry.second.depends_on(site) || has_spare_copy(view, entry.second);
   };
   const SiteInfo* info = view.find_site(site);
-  return info != nullptr && info->state == SiteState::kActive &&
-         std::ranges::count_if(view.sites, is_other_active_site) >= 2 &&
+  return info != nullptr && info->is_live() && std::ranges::count_if(view.sites, is_other_active_site) >= 2 &&
          std::ranges::count_if(view.voters, is_other_live_voter) > std::ssize(view.voters) / 2 &&
          std::ranges::all_of(view.shards, is_safe);
 }
@@ -89,6 +94,42 @@ bool WithdrawalFilter::confirm_stall() {
     *sync_time = loop.get_time() - start_time <= kMaxSyncAge ? loop.get_time() : start_time;
   });
   return false;
+}
+
+bool WithdrawalBackoff::may_stay_withdrawn() const {
+  const View& view = replica_.get_view();
+  const SiteId site = replica_.get_process().site;
+  const auto is_active = [](const auto& entry) { return entry.second.state == SiteState::kActive; };
+  const auto needs_site = [&](const auto& entry) {
+    return entry.second.depends_on(site) && !is_process_live(view, entry.second.primary);
+  };
+  return has_withdrawn(view, site) && std::ranges::count_if(view.sites, is_active) >= 3 &&
+         std::ranges::none_of(view.shards, needs_site);
+}
+
+void WithdrawalBackoff::set_disk_stalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) {
+    return;
+  }
+  if (is_stalled) {
+    poll_timer_.cancel();
+    return on_result_(true);
+  }
+  if (has_withdrawn(replica_.get_view(), replica_.get_process().site)) {
+    const TimePoint now = loop_.get_time();
+    const Duration delay = now > return_time_ + kBackoffResetTime ? Duration() : next_delay_;
+    return_time_ = now + delay;
+    next_delay_ = std::clamp(2 * delay, kMinReturnDelay, kMaxReturnDelay);
+  }
+  poll_return();
+}
+
+void WithdrawalBackoff::poll_return() {
+  if (loop_.get_time() < return_time_ && may_stay_withdrawn()) {
+    poll_timer_.start(kReturnPollInterval, [this] { poll_return(); });
+  } else {
+    on_result_(false);
+  }
 }
 
 }  // namespace neap

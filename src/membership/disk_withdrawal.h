@@ -10,14 +10,14 @@
 //    of a shard never both withdraw.
 // 4. The other sites treat it like any suspect site. It keeps each copy until the shard has two others, and still
 //    forwards the requests of its clients.
-// 5. Once a sync completes, it refutes the suspicion.
+// 5. Once a sync completes, it refutes the suspicion. If it has withdrawn before, it waits first.
 #pragma once
 
 #include "membership/view_replica.h"
 
 namespace neap {
 
-/// Returns whether `site` is active, and the voters and all its shards can continue without it.
+/// Returns whether `site` is live, and the voters and all its shards can continue without it.
 bool may_withdraw(const View& view, SiteId site);
 
 /// Returns whether `site` is suspect because it has withdrawn.
@@ -58,6 +58,29 @@ class WithdrawalFilter {
   ViewReplica& replica_;
   /// When the last sync ended. It is null before the first, and empty during one.
   std::shared_ptr<std::optional<TimePoint>> sync_time_;
+};
+
+/// Step 5. A disk that is slow again and again would otherwise move its replicas away and back every few seconds.
+class WithdrawalBackoff {
+ public:
+  /// `on_result` learns whether the site should be suspect.
+  WithdrawalBackoff(EventLoop& loop, const ViewReplica& replica, std::function<void(bool is_withdrawing)> on_result)
+      : loop_(loop), replica_(replica), on_result_(std::move(on_result)) {}
+
+  void set_disk_stalled(bool is_stalled);
+
+ private:
+  /// Returns whether the site has withdrawn, and neither a shard nor the pool needs it.
+  bool may_stay_withdrawn() const;
+  void poll_return();
+
+  EventLoop& loop_;
+  const ViewReplica& replica_;
+  std::function<void(bool is_withdrawing)> on_result_;
+  bool is_stalled_ = false;
+  Duration next_delay_{};
+  TimePoint return_time_ = TimePoint::min();
+  Timer poll_timer_{loop_};
 };
 
 }  // namespace neap

@@ -99,8 +99,18 @@ struct ReplaceSuspension {
   bool operator==(const ReplaceSuspension&) const = default;
 };
 
-using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord,
-                                  ReplaceProgramHome, AddShards, ReplaceLenders, ReplaceSuspension>;
+/// Compare-and-swap of a program's demand. It is dropped unless the program has a running ProgramHome.
+struct ReplaceProgramDemand {
+  Uid program;
+  std::optional<ProgramDemand> expected_demand;
+  ProgramDemand demand;
+
+  bool operator==(const ReplaceProgramDemand&) const = default;
+};
+
+using ViewProposal =
+    std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord,
+                 ReplaceProgramHome, AddShards, ReplaceLenders, ReplaceSuspension, ReplaceProgramDemand>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

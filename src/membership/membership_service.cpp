@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "membership/conflict_guard.h"
+#include "membership/latency_monitor.h"
 #include "membership/site_departure.h"
 #include "membership/site_profile.h"
 #include "membership/sole_voter_guard.h"
@@ -113,7 +114,7 @@ class MembershipService::Components final : public Membership {
   }
 
   void set_disk_stalled(bool is_stalled) {
-    sender_.set_disk_stalled(is_stalled);
+    withdrawal_backoff_.set_disk_stalled(is_stalled);
     stalled_leader_guard_.set_disk_stalled(is_stalled);
   }
 
@@ -270,6 +271,8 @@ class MembershipService::Components final : public Membership {
                      messenger_.handle_probe_reply(origin);
                      departure_.handle_probe_reply(origin.process);
                    },
+                   [&](const LatencyProbe& probe) { transport_.send_reply(origin, LatencyReply{probe}); },
+                   [&](const LatencyReply& reply) { latency_monitor_.handle_reply(origin.process.site, reply); },
                    [&](const Hello&) { handle_hello(origin); },
                    [](const ForkNotice&) {},
                    [&](const Referral& referral) { disseminator_.handle_referral(referral); },
@@ -364,6 +367,7 @@ class MembershipService::Components final : public Membership {
     guard_.handle_view();
     sender_.handle_view(advance.change);
     departure_.handle_view();
+    latency_monitor_.handle_view();
   }
 
   void publish_view(const ViewChange& change) {
@@ -400,6 +404,9 @@ class MembershipService::Components final : public Membership {
   RequestSender sender_;
   SiteDeparture departure_;
   ConflictGuard conflict_guard_;
+  LatencyMonitor latency_monitor_{platform_.loop, view_, messenger_, sender_};
+  WithdrawalBackoff withdrawal_backoff_{platform_.loop, replica_,
+                                        std::bind_front(&RequestSender::set_disk_stalled, &sender_)};
   StalledLeaderGuard stalled_leader_guard_{platform_.loop, replica_};
   std::unique_ptr<ViewCoordinator> coordinator_;  ///< Exists on the leader only.
 

@@ -18,6 +18,16 @@ struct Probe {
 
 struct ProbeReply {};
 
+/// See latency_monitor.h.
+struct LatencyProbe {
+  uint64_t incarnation = 0;  ///< Of the sender, whose clock gave the time.
+  int64_t send_time_ns = 0;
+};
+
+struct LatencyReply {
+  LatencyProbe probe;
+};
+
 /// Sent to an address whose site may be unknown. It is answered by an empty ViewUpdate, so both sides learn which of
 /// them has the newer view.
 struct Hello {};
@@ -99,8 +109,9 @@ struct ReadReply {
   uint64_t read_id = 0;
 };
 
-using MembershipMessage = std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest,
-                                       ReadReply, RaftMessage, Referral, RequestBatch, SoleVoterQuery,
-                                       SoleVoterConfirmation, IdentityQuery, IdentityReply, ConflictNotice, ForkNotice>;
+using MembershipMessage =
+    std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest, ReadReply, RaftMessage,
+                 Referral, RequestBatch, SoleVoterQuery, SoleVoterConfirmation, IdentityQuery, IdentityReply,
+                 ConflictNotice, ForkNotice, LatencyProbe, LatencyReply>;
 
 }  // namespace neap

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "membership/disk_withdrawal.h"
+#include "membership/large_pool.h"
 #include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
 
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxRetryInterval = std::chrono::seconds(1);
+/// Half of a pool may leave at once. Its repeated requests would then keep a slow leader from serving any.
+constexpr Duration kLeaverRetryIntervalPerSite = std::chrono::milliseconds(50);
+constexpr Duration kMaxLeaverRetryInterval = std::chrono::seconds(8);
 /// Sites are often started together with their seed, which listens a moment later.
 constexpr Duration kFirstDialInterval = std::chrono::milliseconds(15);
 /// An overdue request opens connections. In a large cluster the usual cause is overload, to which they would add.
@@ -47,6 +51,9 @@ RequestSender::RequestSender(EventLoop& loop, SiteInfo announcement, const ViewR
 
 void RequestSender::announce_state(SiteState state) {
   announcement_.state = state;
+  if (retry_interval_ > kMaxRetryInterval) {
+    reset_retries();
+  }
   is_announcement_sent_ = false;
   schedule_send();
 }
@@ -118,6 +125,14 @@ void RequestSender::handle_read_reply(uint64_t view_number, const ReadReply& rep
     read_->view_number = view_number;
     complete_read();
   }
+}
+
+bool RequestSender::is_withdrawing() const {
+  // A leave is announced first, since the view may refuse the withdrawal.
+  const SiteInfo* info = view_.find_site(announcement_.process.site);
+  const bool is_leave_announced =
+      announcement_.state == SiteState::kLeaving && info != nullptr && info->state != SiteState::kActive;
+  return is_disk_stalled_ && (announcement_.state == SiteState::kActive || is_leave_announced);
 }
 
 bool RequestSender::needs_announcement() const {
@@ -205,7 +220,7 @@ void RequestSender::handle_retry_timeout(uint64_t previous_view_number) {
   // A leader that is only busy is the common case, and new connections would add to its load.
   pending_time_ += retry_interval_;
   const bool is_overdue =
-      retry_interval_ == kMaxRetryInterval && (pending_time_ >= get_overdue_time() || !detector_.get_reports().empty());
+      retry_interval_ >= kMaxRetryInterval && (pending_time_ >= get_overdue_time() || !detector_.get_reports().empty());
   if (view_.number == previous_view_number) {
     dialer_.dial_seeds();
     if (is_overdue || term_ == 0) {
@@ -216,7 +231,11 @@ void RequestSender::handle_retry_timeout(uint64_t previous_view_number) {
     messenger_.probe_peer(view_.leader);
   }
   mark_all_unsent();
-  retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
+  const Duration leaver_interval = std::clamp<Duration>(kLeaverRetryIntervalPerSite * std::ssize(view_.sites),
+                                                        kMaxRetryInterval, kMaxLeaverRetryInterval);
+  retry_interval_ = std::min(2 * retry_interval_, announcement_.state == SiteState::kLeaving && is_large_pool(view_)
+                                                      ? leaver_interval
+                                                      : kMaxRetryInterval);
   send_requests();
 }
 

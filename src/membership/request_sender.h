@@ -29,7 +29,7 @@ class RequestSender {
   /// Sends no further announcement. One that is under way may still take effect.
   void stop_announcements() { is_announcing_ = false; }
   void set_announcement_postponed(bool is_postponed);
-  /// While it is set, an active site announces kSuspect instead: see disk_withdrawal.h.
+  /// While it is set, a live site announces kSuspect instead: see disk_withdrawal.h.
   void set_disk_stalled(bool is_stalled);
   void propose_change(const ViewProposal& proposal);
   void synchronize_view(Callback on_current);
@@ -47,7 +47,7 @@ class RequestSender {
     std::vector<Callback> callbacks;
   };
 
-  bool is_withdrawing() const { return is_disk_stalled_ && announcement_.state == SiteState::kActive; }
+  bool is_withdrawing() const;
   bool needs_announcement() const;
   bool has_pending_requests() const;
   Duration get_overdue_time() const;

@@ -4,7 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
+
+#include "membership/backup_ring.h"
 
 namespace neap {
 namespace {
@@ -12,14 +15,11 @@ namespace {
 /// A site that holds the backups of only one other site may hold this many, however low the average is. So a site that
 /// inherits the shards of leavers keeps one partner, unless it inherits most of the pool's.
 constexpr size_t kMaxPartnerBackupCount = 8;
+/// Bounds the leader's step. Two or three passes are usual, and the next view continues.
+constexpr int kMaxBalancingPassCount = 16;
 
 /// A site that may be a target, with its load in the kind of shard being placed.
-struct Candidate {
-  SiteId site = kNoSite;
-  size_t host_index = 0;
-  size_t zone_index = 0;
-  bool is_always_on = false;
-  bool has_workers = false;
+struct Candidate : PlacementSite {
   SiteId partner = kNoSite;  ///< Its latest backup, of any kind. Fewer distinct pairs make a double crash less harmful.
   std::vector<ShardConfig*> primaries;
   size_t backup_count = 0;
@@ -29,40 +29,12 @@ struct Candidate {
   uint64_t incoming_bytes = 0;
   uint64_t byte_count = 0;
 
-  /// Returns whether this site has the host of `other`, and whether it has its zone.
-  std::pair<bool, bool> compare_domains(const Candidate& other) const {
-    return {host_index == other.host_index, zone_index == other.zone_index};
-  }
-
   /// Returns the rank of this site as a new target of `config`, lowest first. All sites are equal for a small shard.
   std::pair<uint64_t, uint64_t> rank_by_bytes(const ShardConfig& config) const {
     return config.byte_count > 0 && !config.has_holder(site) ? std::pair(incoming_bytes, byte_count)
                                                              : std::pair<uint64_t, uint64_t>();
   }
 };
-
-/// Returns the active sites, the longest-lived first: ties go to the earlier candidate.
-std::vector<Candidate> list_candidates(const View& view) {
-  std::vector<const SiteInfo*> sites;
-  for (const auto& [site, info] : view.sites) {
-    if (info.state == SiteState::kActive) {
-      sites.push_back(&info);
-    }
-  }
-  std::ranges::stable_sort(sites, {}, &SiteInfo::join_view_number);
-  absl::flat_hash_map<std::string_view, size_t> hosts;
-  absl::flat_hash_map<std::string_view, size_t> zones;
-  std::vector<Candidate> candidates;
-  candidates.reserve(sites.size());
-  for (const SiteInfo* info : sites) {
-    candidates.push_back({.site = info->process.site,
-                          .host_index = hosts.try_emplace(info->get_host(), hosts.size()).first->second,
-                          .zone_index = zones.try_emplace(info->zone, zones.size()).first->second,
-                          .is_always_on = info->is_always_on,
-                          .has_workers = info->worker_count > 0});
-  }
-  return candidates;
-}
 
 size_t get_primary_count(const Candidate& candidate) { return candidate.primaries.size(); }
 
@@ -79,14 +51,13 @@ bool is_movable(const View& view, const ShardConfig& config) {
 /// Places the shards of one kind.
 class KindPlanner {
  public:
-  KindPlanner(View& draft, ShardKind kind, std::vector<Candidate>& candidates)
-      : draft_(draft), kind_(kind), candidates_(candidates) {
-    for (Candidate& candidate : candidates_) {
-      candidate.primaries.clear();
-      candidate.backup_count = 0;
-      candidate.backed_sites.clear();
-      candidate.incoming_bytes = candidate.byte_count = 0;
-      candidates_by_site_[candidate.site] = &candidate;
+  /// Ties go to the earlier of `sites`.
+  KindPlanner(View& draft, ShardKind kind, std::span<const PlacementSite> sites, bool has_active_backups = false)
+      : draft_(draft), kind_(kind), has_active_backups_(has_active_backups) {
+    candidates_.reserve(sites.size());
+    for (const PlacementSite& site : sites) {
+      candidates_by_site_[site.site] = &candidates_.emplace_back(Candidate{site});
+      staying_count_ += site.is_staying ? 1 : 0;
     }
     for (const auto& [shard, config] : draft.shards) {
       count_bytes(config, 1);
@@ -101,9 +72,12 @@ class KindPlanner {
     assign_primaries();
     balance_primaries();
     replace_empty_primaries();
-    backup_limit_ = (shards_.size() + candidates_.size() - 1) / candidates_.size() + 1;
+    const size_t mean_count = (shards_.size() + staying_count_ - 1) / staying_count_;
+    // The few sites that inherit the work shards of a drain need room to equalize their bytes.
+    backup_limit_ = mean_count + 1 + (kind_ == ShardKind::kCatalog ? 0 : mean_count / 4);
     assign_backups();
-    while (candidates_.size() > 1 && balance_backups()) {
+    for (int pass_count = 0; pass_count < kMaxBalancingPassCount && candidates_.size() > 1 && balance_backups();
+         ++pass_count) {
     }
     assign_standbys();
   }
@@ -120,7 +94,14 @@ class KindPlanner {
   }
 
   Candidate& get_candidate(SiteId site) const { return *candidates_by_site_.at(site); }
-  Candidate& find_least_loaded() const { return *std::ranges::min_element(candidates_, {}, get_primary_count); }
+  Candidate& find_least_loaded() {
+    return *std::ranges::min_element(candidates_, {}, [](const Candidate& candidate) {
+      return std::pair(!candidate.is_staying, candidate.primaries.size());
+    });
+  }
+  PairDefects find_defects(const Candidate& primary, const Candidate& backup) const {
+    return find_pair_defects(kind_, primary, backup);
+  }
 
   void collect_movable_shards() {
     for (auto& [shard, config] : draft_.shards) {
@@ -170,13 +151,13 @@ class KindPlanner {
     sort_by_size(unplaced_shards);
     for (ShardConfig* config : unplaced_shards) {
       set_primary(*config, *std::ranges::min_element(candidates_, {}, [config](const Candidate& candidate) {
-        return std::pair(candidate.primaries.size(), candidate.rank_by_bytes(*config));
+        return std::tuple(!candidate.is_staying, candidate.primaries.size(), candidate.rank_by_bytes(*config));
       }));
     }
   }
 
   bool should_move_primary(const Candidate& source, const Candidate& destination) const {
-    return source.primaries.size() >= destination.primaries.size() + 2 &&
+    return destination.is_staying && source.primaries.size() >= destination.primaries.size() + 2 &&
            (kind_ == ShardKind::kCatalog || destination.primaries.empty());
   }
 
@@ -231,13 +212,17 @@ class KindPlanner {
     ++candidate.backup_count;
     Candidate& primary = get_candidate(config.target_primary);
     primary.partner = candidate.site;
-    if (has_task_log(primary)) {
+    if (has_task_log(kind_, primary)) {
       ++candidate.backed_sites[primary.site];
     }
   }
 
-  /// Returns whether the backups of the shards of `primary` receive tasks, which they may have to run.
-  bool has_task_log(const Candidate& primary) const { return kind_ == ShardKind::kRecomputable && primary.has_workers; }
+  /// Returns whether a new backup on `candidate` would have to move again in the present drain. An active backup on one
+  /// of the few staying sites would stall its primary, so it may be on any site that leaves after that.
+  bool leaves_too_soon(const Candidate& candidate, const Candidate& primary) const {
+    return !candidate.is_staying &&
+           !(has_active_backups_ && primary.has_workers() && candidate.remaining_stay >= primary.remaining_stay);
+  }
 
   /// Returns how many backups `candidate` may hold if one of them is for `primary`.
   size_t get_backup_limit(const Candidate& candidate, const Candidate& primary) const {
@@ -246,18 +231,30 @@ class KindPlanner {
   }
 
   /// Requires two candidates.
-  Candidate& find_best_backup(const ShardConfig& config) const {
+  Candidate& find_best_backup(const ShardConfig& config) {
     const Candidate& primary = get_candidate(config.target_primary);
-    return *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
+    const bool receives_tasks = has_task_log(kind_, primary);
+    const auto rank_candidate = [&](const Candidate& candidate) {
+      const PairDefects defects = find_defects(primary, candidate);
       const auto [incoming_bytes, byte_count] = candidate.rank_by_bytes(config);
       // If the primary sends the copy, its own link is the limit, so further receivers would not end a repair sooner.
       const bool is_partner = candidate.backed_sites.contains(primary.site) && config.has_holder(primary.site);
-      const size_t backed_site_count = has_task_log(primary) ? candidate.backed_sites.size() : 0;
-      return std::tuple(candidate.site == primary.site, candidate.backup_count >= get_backup_limit(candidate, primary),
-                        candidate.compare_domains(primary), has_task_log(primary) && !candidate.has_workers,
-                        !is_partner, incoming_bytes, backed_site_count, byte_count, candidate.site != primary.partner,
-                        candidate.backup_count);
-    });
+      return std::tuple(candidate.site == primary.site, staying_count_ < candidates_.size() && defects.shares_host,
+                        leaves_too_soon(candidate, primary),
+                        candidate.backup_count >= get_backup_limit(candidate, primary), defects, !is_partner,
+                        incoming_bytes, receives_tasks ? candidate.backed_sites.size() : 0,
+                        has_active_backups_ ? std::abs(candidate.capacity_class - primary.capacity_class) : 0,
+                        byte_count, candidate.site != primary.partner, candidate.backup_count);
+    };
+    Candidate* best = &candidates_.front();
+    auto best_rank = rank_candidate(*best);
+    for (Candidate& candidate : candidates_) {
+      if (const auto rank = rank_candidate(candidate); rank < best_rank) {
+        best = &candidate;
+        best_rank = rank;
+      }
+    }
+    return *best;
   }
 
   void assign_backups() {
@@ -285,28 +282,29 @@ class KindPlanner {
     // Targets that are not backups yet move first.
     std::ranges::stable_partition(
         shards_, [](const ShardConfig* config) { return config->target_backup != config->backup.site; });
-    // One failed search for each host or zone is enough: this keeps a cluster with only one at O(shards).
-    constexpr size_t kUnshared = SIZE_MAX;
-    absl::flat_hash_set<std::pair<size_t, size_t>> inseparable_domains;
+    // One failed search for each host, zone or distance is enough: this keeps a cluster with only one at O(shards).
+    constexpr size_t kNoDefect = SIZE_MAX;
+    absl::flat_hash_set<std::tuple<size_t, size_t, bool, size_t>> unavoidable_defects;
     for (ShardConfig* config : shards_) {
       const Candidate& primary = get_candidate(config->target_primary);
       Candidate& backup = get_candidate(config->target_backup);
-      const bool is_overloaded = backup.backup_count > get_backup_limit(backup, primary);
-      const auto [shares_host, shares_zone] = backup.compare_domains(primary);
-      const std::pair domains(shares_host ? primary.host_index : kUnshared,
-                              shares_zone ? primary.zone_index : kUnshared);
-      if (!is_overloaded && ((!shares_host && !shares_zone) || inseparable_domains.contains(domains))) {
+      const bool is_overloaded = backup.backup_count > get_backup_limit(backup, primary) && !is_in_ring(primary);
+      const PairDefects defects = find_defects(primary, backup);
+      const std::tuple key(defects.shares_host ? primary.host_index : kNoDefect,
+                           defects.is_distant ? primary.info->profile.landmark_round_trip_ms : kNoDefect,
+                           defects.lacks_workers, defects.shares_zone ? primary.zone_index : kNoDefect);
+      if (!is_overloaded && (defects == PairDefects() || unavoidable_defects.contains(key))) {
         continue;
       }
       Candidate& best = find_best_backup(*config);
       if (best.backup_count < get_backup_limit(best, primary) &&
-          (is_overloaded || best.compare_domains(primary) < backup.compare_domains(primary))) {
+          (is_overloaded || find_defects(primary, best) < defects)) {
         move_backup(*config, best);
         has_moved = true;
       } else if (!is_overloaded && exchange_backups(*config)) {
         has_moved = true;
       } else if (!is_overloaded) {
-        inseparable_domains.insert(domains);
+        unavoidable_defects.insert(key);
       }
     }
     return has_moved;
@@ -322,20 +320,31 @@ class KindPlanner {
     set_backup(config, destination);
   }
 
-  /// Separates the replicas of `config` further by an exchange with a shard that loses no separation, if there is one.
+  bool is_in_ring(const Candidate& primary) const { return has_active_backups_ && is_ring_member(draft_, primary); }
+
+  /// Lessens the defects of the replicas of `config` by an exchange of backups, if there is a shard that then has no
+  /// worse defects than before, or lesser ones than `config` had and, unlike it, no task log.
   bool exchange_backups(ShardConfig& config) {
     const Candidate& primary = get_candidate(config.target_primary);
     Candidate& backup = get_candidate(config.target_backup);
+    const PairDefects defects = find_defects(primary, backup);
+    // A partner above the usual limit would be overloaded by a second site's shard.
+    const auto may_exchange = [this](const Candidate& owner, const Candidate& candidate) {
+      return candidate.is_staying && candidate.backup_count <= backup_limit_ && !is_in_ring(owner);
+    };
+    if (!may_exchange(primary, backup)) {
+      return false;
+    }
     for (ShardConfig* other : shards_) {
       Candidate& other_backup = get_candidate(other->target_backup);
-      // A partner above the usual limit would be overloaded by a second site's shard.
-      if (std::max(backup.backup_count, other_backup.backup_count) > backup_limit_ ||
-          other_backup.compare_domains(primary) >= backup.compare_domains(primary)) {
+      if (&other_backup == &primary || find_defects(primary, other_backup) >= defects) {
         continue;
       }
       const Candidate& other_primary = get_candidate(other->target_primary);
-      if (&other_primary != &backup &&
-          backup.compare_domains(other_primary) <= other_backup.compare_domains(other_primary)) {
+      const PairDefects other_defects = find_defects(other_primary, backup);
+      if (&other_primary != &backup && may_exchange(other_primary, other_backup) &&
+          (other_defects <= find_defects(other_primary, other_backup) ||
+           (other_defects < defects && has_task_log(kind_, primary) && !has_task_log(kind_, other_primary)))) {
         move_backup(config, other_backup);
         move_backup(*other, backup);
         return true;
@@ -358,7 +367,7 @@ class KindPlanner {
         const auto best = std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
           return std::tuple(is_target(candidate.site),
                             candidate.host_index == primary_host || candidate.host_index == backup_host,
-                            candidate.rank_by_bytes(*config));
+                            !candidate.is_staying, candidate.rank_by_bytes(*config));
         });
         set_target(*config, &ShardConfig::standby, best->site);
       }
@@ -367,7 +376,9 @@ class KindPlanner {
 
   View& draft_;
   ShardKind kind_;
-  std::vector<Candidate>& candidates_;
+  bool has_active_backups_;
+  std::vector<Candidate> candidates_;
+  size_t staying_count_ = 0;
   absl::flat_hash_map<SiteId, Candidate*> candidates_by_site_;
   std::vector<ShardConfig*> shards_;
   size_t backup_limit_ = 0;
@@ -375,18 +386,21 @@ class KindPlanner {
 
 }  // namespace
 
-void plan_placement(View& draft) {
-  std::vector<Candidate> candidates = list_candidates(draft);
+void plan_placement(View& draft, const PlacementOptions& options) {
   // A shard acknowledges nothing before it has a backup, so no write depends on the views of a sole voter.
-  if (draft.voters.size() == 1 && draft.recovery.excluded_sites.empty()) {
-    std::erase_if(candidates, [&](const Candidate& candidate) { return !draft.is_voter(candidate.site); });
+  const bool has_sole_voter = draft.voters.size() == 1 && draft.recovery.excluded_sites.empty();
+  std::vector<PlacementSite> sites = list_placement_sites(draft, options.now_unix_ms, [&](const SiteInfo& info) {
+    return !has_sole_voter || draft.is_voter(info.process.site);
+  });
+  KindPlanner(draft, ShardKind::kDurable, sites).place_shards();
+  KindPlanner(draft, ShardKind::kRecomputable, sites, options.has_active_backups).place_shards();
+  if (options.has_active_backups) {
+    arrange_backup_ring(draft, sites);
   }
-  KindPlanner(draft, ShardKind::kDurable, candidates).place_shards();
-  KindPlanner(draft, ShardKind::kRecomputable, candidates).place_shards();
-  if (std::ranges::count_if(candidates, &Candidate::is_always_on) >= 2) {
-    std::erase_if(candidates, [](const Candidate& candidate) { return !candidate.is_always_on; });
+  if (std::ranges::count_if(sites, &SiteInfo::is_always_on, &PlacementSite::info) >= 2) {
+    sites = list_placement_sites(draft, options.now_unix_ms, &SiteInfo::is_always_on);
   }
-  KindPlanner(draft, ShardKind::kCatalog, candidates).place_shards();
+  KindPlanner(draft, ShardKind::kCatalog, sites).place_shards();
 }
 
 }  // namespace neap

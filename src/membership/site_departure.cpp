@@ -2,6 +2,7 @@
 
 #include "membership/program_homes.h"
 #include "membership/voter_selection.h"
+#include "parameters/membership.h"
 
 namespace neap {
 namespace {
@@ -13,6 +14,10 @@ constexpr uint32_t kMaxUnansweredChecks = 6;
 constexpr uint32_t kMaxLeaderlessChecks = 120;
 /// The backlog of overloaded voters grows with the pool, so they get one check for this many sites.
 constexpr size_t kSitesPerCheck = 2;
+/// In a large pool, a leaver probes each voter once in a check for this many sites, and only on its present path. The
+/// searches for relays of hundreds of leavers would keep the voters overloaded.
+constexpr size_t kSitesPerProbeInterval = 16;
+constexpr uint32_t kMaxProbeIntervalChecks = 16;
 /// Sites that were started together with the leave join within this time.
 constexpr Duration kSuccessorTimeout = std::chrono::milliseconds(2500);
 /// A successor that is paused or overloaded is awaited this long after it became suspect.
@@ -83,13 +88,21 @@ bool SiteDeparture::awaits_checkpoint_handover() const {
 
 bool SiteDeparture::lacks_quorum() const {
   size_t max_check_count = kMaxUnansweredChecks;
-  if (has_running_majority(kMaxUnansweredChecks * kQuorumCheckInterval)) {
+  if (has_running_majority(kMaxUnansweredChecks * get_probe_interval_checks() * kQuorumCheckInterval)) {
     max_check_count = kMaxLeaderlessChecks;
   } else if (may_voters_be_overloaded()) {
     max_check_count =
         std::clamp<size_t>(initial_site_count_ / kSitesPerCheck, kMaxUnansweredChecks, kMaxLeaderlessChecks);
   }
   return unanswered_check_count_ >= max_check_count;
+}
+
+uint32_t SiteDeparture::get_probe_interval_checks() const {
+  // The exit timer and a leaver that may be cut off need prompt answers.
+  const bool is_rate_limited = initial_site_count_ > parameters::max_small_pool_site_count &&
+                               !exit_timer_.is_pending() && may_voters_be_overloaded();
+  return is_rate_limited ? std::clamp<size_t>(initial_site_count_ / kSitesPerProbeInterval, 1, kMaxProbeIntervalChecks)
+                         : 1;
 }
 
 bool SiteDeparture::may_voters_be_overloaded() const {
@@ -287,8 +300,13 @@ void SiteDeparture::check_quorum() {
   const std::vector<SiteId>& logged_voters = replica_.get_raft().get_state().log.get_voters();
   voters.insert(logged_voters.begin(), logged_voters.end());
   for (const SiteId voter : voters) {
-    if (is_probing_voters() && voter != replica_.get_process().site) {
+    if (!is_probing_voters() || voter == replica_.get_process().site) {
+      continue;
+    }
+    if (const uint32_t interval = get_probe_interval_checks(); interval == 1) {
       messenger_.probe_peer(voter);
+    } else if ((check_count_ + voter + replica_.get_process().site) % interval == 0) {
+      messenger_.send_membership_message(voter, Probe{});
     }
   }
   for (const SiteId site : lacks_successors() ? list_silent_sites() : std::vector<SiteId>()) {

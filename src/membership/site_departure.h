@@ -52,6 +52,7 @@ class SiteDeparture {
   void update_suspicions();
   void update_successor_deadline();
   bool is_probing_voters() const { return unanswered_check_count_ > 2 || exit_timer_.is_pending(); }
+  uint32_t get_probe_interval_checks() const;
   /// Returns whether a majority of the voters' admitted processes has answered a probe within `max_age`.
   bool has_running_majority(Duration max_age) const;
   /// Returns whether this site is not cut off, and a majority of the voters is not known to have stopped.

@@ -21,14 +21,17 @@ Duration compute_time_until(int64_t end_unix_ms, int64_t now_unix_ms) {
 
 }  // namespace
 
+bool has_scheduled_leave(const SiteInfo& site, int64_t now_unix_ms) {
+  return site.profile.leave_unix_ms != 0 && site.profile.leave_unix_ms > now_unix_ms - kMaxLeaveDelay.count();
+}
+
 Duration estimate_remaining_stay(const View& view, SiteId site, int64_t now_unix_ms) {
   const SiteInfo* info = view.find_site(site);
   if (info == nullptr || info->state != SiteState::kActive || info->is_evacuating) {
     return {};
   }
-  if (const int64_t leave_unix_ms = info->profile.leave_unix_ms;
-      leave_unix_ms != 0 && leave_unix_ms > now_unix_ms - kMaxLeaveDelay.count()) {
-    return compute_time_until(leave_unix_ms, now_unix_ms);
+  if (has_scheduled_leave(*info, now_unix_ms)) {
+    return compute_time_until(info->profile.leave_unix_ms, now_unix_ms);
   }
   if (*view.drain_end_unix_ms != 0 && !info->is_always_on) {
     return compute_time_until(*view.drain_end_unix_ms, now_unix_ms) / 2;
@@ -38,6 +41,11 @@ Duration estimate_remaining_stay(const View& view, SiteId site, int64_t now_unix
 
 double get_published_speed(const SiteInfo& site) {
   return std::exp2(site.profile.speed_class / kSpeedClassesPerDoubling);
+}
+
+int compute_capacity_class(const SiteInfo& site) {
+  return site.profile.speed_class +
+         static_cast<int>(std::lround(std::log2(std::max(site.worker_count, 1U)) * kSpeedClassesPerDoubling));
 }
 
 int8_t update_speed_class(int8_t current_class, double speed) {

@@ -186,6 +186,16 @@ struct ProgramHome {
   bool operator==(const ProgramHome&) const = default;
 };
 
+/// The memory that a large program with checkpoints needs: see memory_budget.h.
+struct ProgramDemand {
+  int64_t deadline_unix_ms = 0;  ///< 0 means none.
+  int64_t submit_unix_ms = 0;
+  uint64_t byte_count = 0;  ///< Of one copy of its state.
+  bool is_waiting = false;  ///< It is not suspended, but has committed no task for a long time.
+
+  bool operator==(const ProgramDemand&) const = default;
+};
+
 /// The views from `first_view_number` up to the next branch: see view_history.h.
 struct HistoryBranch {
   uint64_t first_view_number = 0;
@@ -218,6 +228,8 @@ struct View {
   AppendedField<std::map<SiteId, uint64_t>> withdrawal_view_numbers;
   /// While sites leave at a high rate, when all that are not always on will have left; else 0: see drain_detector.h.
   AppendedField<int64_t> drain_end_unix_ms;
+  /// Each has a running entry in `program_homes`.
+  AppendedField<std::map<Uid, ProgramDemand>> program_demands;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

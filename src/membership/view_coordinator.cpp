@@ -1,11 +1,14 @@
 #include "membership/view_coordinator.h"
 
 #include "base/codec.h"
+#include "membership/evacuation.h"
 #include "membership/shard_placement.h"
+#include "membership/site_profile.h"
 #include "membership/view_delta.h"
 #include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
 #include "membership/view_history.h"
+#include "parameters/verification.h"
 
 namespace neap {
 namespace {
@@ -22,6 +25,7 @@ constexpr Duration kMaxRoutineViewInterval = std::chrono::milliseconds(200);
 constexpr Duration kTransferPause = std::chrono::milliseconds(300);
 constexpr Duration kTransferRetryInterval = std::chrono::seconds(1);
 constexpr Duration kExpiryCheckInterval = std::chrono::seconds(10);
+constexpr Duration kDrainCheckInterval = std::chrono::seconds(1);
 
 /// A shard commits nothing between such a proposal and its view.
 bool changes_primary(const View& view, const ViewProposal& proposal) {
@@ -254,7 +258,7 @@ void ViewCoordinator::propose_view() {
   apply_requests(draft);
   track_suspicions(draft);
   remove_lost_shards(draft, find_expired_sites(kShardLossGracePeriod));
-  plan_placement(draft);
+  plan_targets(draft);
   voter_change_ = plan_voter_change(draft);
   const bool are_voters_final = !are_departures_deferred_ && voter_change_ == VoterChange{};
   if (are_departures_deferred_ && draft.is_site_live(voter_change_.removed)) {
@@ -312,6 +316,17 @@ void ViewCoordinator::apply_requests(View& draft) {
   }
   std::erase_if(voter_departures_, [&](const auto& departure) { return !draft.is_voter(departure.first.site); });
   std::erase_if(refused_processes_, [&](const ProcessId& process) { return !draft.has_process(process); });
+}
+
+void ViewCoordinator::plan_targets(View& draft) {
+  const int64_t now_unix_ms = platform_.loop.get_unix_time_ms();
+  drain_detector_.update_draft(replica_.get_view(), draft, now_unix_ms);
+  plan_evacuations(draft, now_unix_ms);
+  plan_placement(draft, {.now_unix_ms = now_unix_ms, .has_active_backups = parameters::use_active_backups != 0});
+  const auto is_scheduled = [now_unix_ms](const auto& entry) { return has_scheduled_leave(entry.second, now_unix_ms); };
+  if (*draft.drain_end_unix_ms != 0 || std::ranges::any_of(draft.sites, is_scheduled)) {
+    drain_timer_.start(kDrainCheckInterval, [this] { request_plan(); });
+  }
 }
 
 void ViewCoordinator::track_suspicions(const View& draft) {

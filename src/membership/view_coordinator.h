@@ -16,6 +16,7 @@
 #include <set>
 
 #include "membership/disk_withdrawal.h"
+#include "membership/drain_detector.h"
 #include "membership/failure_detector.h"
 #include "membership/recovery_order.h"
 #include "membership/view_replica.h"
@@ -71,6 +72,8 @@ class ViewCoordinator {
   bool await_removal_round();
   void propose_view();
   void apply_requests(View& draft);
+  /// Updates the evacuations and the targets of `draft`, and schedules the next plan if they depend on the time.
+  void plan_targets(View& draft);
   void track_suspicions(const View& draft);
   std::set<SiteId> find_expired_sites(Duration grace_period) const;
   void apply_voter_change(View& draft);
@@ -83,6 +86,7 @@ class ViewCoordinator {
   SiteId site_;
 
   WithdrawalFilter withdrawal_filter_{platform_.loop, replica_};
+  DrainDetector drain_detector_;
   std::vector<QueuedRequest> requests_;
   std::set<ProcessId> failures_;
   std::optional<RecoveryOrder> recovery_order_;
@@ -105,6 +109,7 @@ class ViewCoordinator {
   Timer step_timer_;
   Timer pacing_timer_;
   Timer expiry_timer_;
+  Timer drain_timer_{platform_.loop};
 };
 
 }  // namespace neap

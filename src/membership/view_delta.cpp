@@ -59,7 +59,8 @@ ViewDelta compute_delta(const View& previous, const View& next) {
               AppendedField(compute_edits(*previous.withdrawal_view_numbers, *next.withdrawal_view_numbers)),
           .drain_end_unix_ms = AppendedField(previous.drain_end_unix_ms == next.drain_end_unix_ms
                                                  ? std::nullopt
-                                                 : std::optional(*next.drain_end_unix_ms))};
+                                                 : std::optional(*next.drain_end_unix_ms)),
+          .program_demands = AppendedField(compute_edits(*previous.program_demands, *next.program_demands))};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
@@ -69,6 +70,8 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(*delta.audit_records, *view.audit_records, audited_sites);
   std::vector<Uid> programs;
   apply_edits(*delta.program_homes, *view.program_homes, programs);
+  std::vector<Uid> demanding_programs;
+  apply_edits(*delta.program_demands, *view.program_demands, demanding_programs);
   std::vector<SiteId> suspended_sites;
   apply_edits(*delta.suspensions, *view.suspensions, suspended_sites);
   std::vector<SiteId> withdrawn_sites;

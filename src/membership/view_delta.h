@@ -20,10 +20,11 @@ struct ViewDelta {
   AppendedField<std::vector<HistoryBranch>> branches;  ///< All of them, or none if they are unchanged.
   AppendedField<std::map<SiteId, std::optional<uint64_t>>> withdrawal_view_numbers;
   AppendedField<std::optional<int64_t>> drain_end_unix_ms;  ///< Set if it changed.
+  AppendedField<std::map<Uid, std::optional<ProgramDemand>>> program_demands;
 
   bool is_empty() const {
     return sites.empty() && shards.empty() && !recovery && audit_records->empty() && program_homes->empty() &&
-           suspensions->empty() && !*drain_end_unix_ms;
+           suspensions->empty() && !*drain_end_unix_ms && program_demands->empty();
   }
 };
 

@@ -6,6 +6,7 @@
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
 #include "membership/disk_withdrawal.h"
+#include "membership/memory_budget.h"
 #include "membership/program_homes.h"
 #include "membership/working_sites.h"
 
@@ -162,6 +163,12 @@ bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
            find_program_home(view, replacement->program) == replacement->expected_home &&
            replacement->home != replacement->expected_home;
   }
+  if (const auto* replacement = std::get_if<ReplaceProgramDemand>(&proposal)) {
+    const std::optional<ProgramHome> home = find_program_home(view, replacement->program);
+    return home && home->is_running &&
+           find_program_demand(view, replacement->program) == replacement->expected_demand &&
+           replacement->demand != replacement->expected_demand;
+  }
   if (const auto* replacement = std::get_if<ReplaceSuspension>(&proposal)) {
     return view.sites.contains(replacement->site) &&
            find_suspension(view, replacement->site) == replacement->expected_suspension &&
@@ -227,6 +234,11 @@ void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_v
     if (change->home) {
       draft.program_homes->emplace(change->program, *change->home);
     }
+    if (!change->home || !change->home->is_running) {
+      draft.program_demands->erase(change->program);
+    }
+  } else if (const auto* request = std::get_if<ReplaceProgramDemand>(&proposal)) {
+    draft.program_demands->insert_or_assign(request->program, request->demand);
   } else if (const auto* entry = std::get_if<ReplaceSuspension>(&proposal)) {
     std::erase_if(*draft.suspensions,
                   [&](const auto& other) { return other.first == entry->site || !draft.sites.contains(other.first); });

@@ -8,6 +8,7 @@ namespace {
 
 /// What a site contributes to the other voters.
 struct Contribution {
+  bool is_available = true;  ///< It is not evacuating.
   bool is_always_on = false;
   bool adds_zone = true;
   bool adds_host = true;
@@ -17,6 +18,7 @@ struct Contribution {
 
 struct Rank {
   Contribution contribution;
+  int64_t leave_unix_ms = 0;
   bool is_leader = false;
   uint64_t age = 0;
   SiteId site = kNoSite;
@@ -27,7 +29,7 @@ struct Rank {
 using Sites = std::vector<const SiteInfo*>;
 
 Rank compute_rank(const View& view, const SiteInfo& info, const Sites& voters) {
-  Contribution contribution{.is_always_on = info.is_always_on};
+  Contribution contribution{.is_available = !info.is_evacuating, .is_always_on = info.is_always_on};
   for (const SiteInfo* voter : voters) {
     if (voter != &info) {
       contribution.adds_zone = contribution.adds_zone && voter->zone != info.zone;
@@ -36,6 +38,7 @@ Rank compute_rank(const View& view, const SiteInfo& info, const Sites& voters) {
   }
   const SiteId site = info.process.site;
   return {.contribution = contribution,
+          .leave_unix_ms = info.profile.leave_unix_ms != 0 ? info.profile.leave_unix_ms : INT64_MAX,
           .is_leader = site == view.leader,
           .age = view.number - info.join_view_number,
           .site = site};

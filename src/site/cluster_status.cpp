@@ -29,7 +29,7 @@ SiteStatus::State get_site_state(const SiteInfo& site, const StatusEvidence& evi
   if (site.state == SiteState::kSuspect || (!has_reported && !evidence.has_quorum)) {
     return State::kSuspect;
   }
-  return site.state == SiteState::kLeaving ? State::kLeaving : State::kActive;
+  return site.state == SiteState::kLeaving || site.is_evacuating ? State::kLeaving : State::kActive;
 }
 
 std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evidence) {

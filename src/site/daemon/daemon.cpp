@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <csignal>
+#include <fstream>
 
 #include "daemon/core_count.h"
 #include "daemon/counter_file.h"
@@ -29,6 +30,7 @@ namespace {
 constexpr Duration kWorkerStallTimeout = std::chrono::seconds(10);
 
 constexpr Duration kTakeoverCheckInterval = std::chrono::seconds(10);
+constexpr Duration kLeaveTimeCheckInterval = std::chrono::seconds(1);
 /// With fewer voters, one crash ends the quorum.
 constexpr int kMinSuccessorCount = 3;
 
@@ -70,6 +72,13 @@ void schedule_takeover_check(Timer& timer, Site& site) {
       schedule_takeover_check(timer, site);
     }
   });
+}
+
+void watch_leave_time_file(Timer& timer, Site& site, const std::filesystem::path& path) {
+  if (uint32_t leave_unix_s = 0; std::ifstream(path) >> leave_unix_s) {
+    site.set_leave_time(int64_t{1000} * leave_unix_s);
+  }
+  timer.start(kLeaveTimeCheckInterval, [&timer, &site, &path] { watch_leave_time_file(timer, site, path); });
 }
 
 }  // namespace
@@ -192,6 +201,10 @@ SiteExit run_site(const DaemonOptions& options) {
   Timer takeover_timer(loop);
   if (options.is_storage_only) {
     schedule_takeover_check(takeover_timer, site);
+  }
+  Timer leave_time_timer(loop);
+  if (!options.leave_time_file.empty()) {
+    watch_leave_time_file(leave_time_timer, site, options.leave_time_file);
   }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
   try {

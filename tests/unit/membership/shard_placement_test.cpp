@@ -122,6 +122,35 @@ TEST(ShardPlacement, TheBackupOfASiteWithWorkersHasWorkers) {
   }
 }
 
+TEST(ShardPlacement, BackupsLeaveServersWhenASecondSiteWithWorkersJoins) {
+  View view = build_view(4);
+  for (const SiteId site : {5, 6}) {
+    SiteInfo info = make_site(site);
+    info.worker_count = 4;
+    info.zone = "office";
+    announce_site(view, info);
+    converge_shards(view);
+  }
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind != ShardKind::kCatalog && config.primary.site > 4) {
+      EXPECT_EQ(config.backup.site > 4, config.kind == ShardKind::kRecomputable) << "shard " << shard;
+    }
+  }
+}
+
+TEST(ShardPlacement, OnlyBackupsThatReceiveTasksStayInTheirOffice) {
+  View view = build_working_view(12);
+  for (auto& [site, info] : view.sites) {
+    info.zone = site % 2 == 0 ? "east" : "west";
+    info.profile.landmark_round_trip_ms = site % 2 == 0 ? 30 : 0;
+  }
+  converge_shards(view);
+  for (const auto& [shard, config] : view.shards) {
+    EXPECT_EQ(config.primary.site % 2 == config.backup.site % 2, config.kind == ShardKind::kRecomputable)
+        << "shard " << shard;
+  }
+}
+
 TEST(ShardPlacement, CatalogMovesToTwoAlwaysOnSites) {
   View view = build_view(8);
   for (const SiteId site : {9, 10}) {
@@ -207,7 +236,7 @@ TEST(ShardPlacement, SitesOfOneHostAreSeparatedByZone) {
   }
 }
 
-void check_random_churn(bool has_zones, bool has_workers) {
+void check_random_churn(bool has_zones, bool has_workers, const PlacementOptions& options = {}) {
   std::mt19937_64 random(1);
   View view = build_view(0);
   for (uint64_t step = 1; step <= 3000; ++step) {
@@ -217,18 +246,18 @@ void check_random_churn(bool has_zones, bool has_workers) {
     info.worker_count = has_workers ? info.process.site % 4 : 0;
     info.zone = !has_zones ? "" : info.process.site % 3 == 0 ? "east" : "west";
     announce_site(view, info, static_cast<SiteState>(random() % 5 % 4));
-    plan_placement(view);
-    plan_placement(view);
-    plan_placement(view);
+    plan_placement(view, options);
+    plan_placement(view, options);
+    plan_placement(view, options);
     const View planned = view;
-    plan_placement(view);
+    plan_placement(view, options);
     ASSERT_TRUE(view == planned) << "step " << step;
     const auto counts = count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_primary);
     for (const auto& [site, entry] : view.sites) {
       ASSERT_EQ(counts.contains(site), entry.state == SiteState::kActive);
     }
     if (random() % 3 == 0) {
-      converge_shards(view);
+      converge_shards(view, options);
     }
   }
 }
@@ -237,6 +266,12 @@ TEST(ShardPlacement, RandomChurnReachesFixedPointThatServesEveryActiveSite) {
   for (const bool has_workers : {false, true}) {
     check_random_churn(/*has_zones=*/false, has_workers);
     check_random_churn(/*has_zones=*/true, has_workers);
+  }
+}
+
+TEST(ShardPlacement, RandomChurnReachesFixedPointWithActiveBackups) {
+  for (const bool has_zones : {false, true}) {
+    check_random_churn(has_zones, /*has_workers=*/true, {.has_active_backups = true});
   }
 }
 

@@ -18,8 +18,8 @@ inline void announce_site(View& view, SiteInfo info, SiteState state = SiteState
 }
 
 /// Plans the placement, and moves the replicas to their targets.
-inline void converge_shards(View& view) {
-  plan_placement(view);
+inline void converge_shards(View& view, const PlacementOptions& options = {}) {
+  plan_placement(view, options);
   for (auto& [shard, config] : view.shards) {
     if (config.target_backup != kNoSite &&
         (config.primary.site != config.target_primary || config.backup.site != config.target_backup)) {

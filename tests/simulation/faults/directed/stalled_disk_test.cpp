@@ -93,6 +93,44 @@ TEST_P(StalledDisk, FailsOverWithinTenSecondsAndReturns) {
   expect_items("newest");
 }
 
+TEST_P(StalledDisk, FailsOverWhileItsSiteLeaves) {
+  put_items(cluster.get_client(), "old");
+  const TimePoint start_time = cluster.get_time();
+  set_sync_latency(stalled_index, kMinStallTime);
+  Site* site = &cluster.get_site(stalled_index);
+  storages.at(stalled_index)->write_batch({}, [site] { site->set_disk_stalled(false); });
+  set_sync_latency(stalled_index, HostOptions().sync_latency);
+  cluster.stop_site(stalled_index);
+  cluster.run_for(kDetectionTime);
+  site->set_disk_stalled(true);
+  put_items(cluster.get_client(), "new");
+  EXPECT_LT(cluster.get_time() - start_time, 10s + kItemCount * 10ms);
+  ASSERT_TRUE(cluster.wait_until_exited(stalled_index, 2 * kMinStallTime));
+  expect_items("new");
+}
+
+TEST_P(StalledDisk, StaysAwayWhileEachSyncIsSlow) {
+  if (cluster.get_site_count() < 4) {
+    GTEST_SKIP() << "a pool of three needs the site";
+  }
+  put_items(cluster.get_client(), "old");
+  const SiteId site = cluster.get_site(stalled_index).get_report().process.site;
+  std::set<uint64_t> state_view_numbers;
+  set_sync_latency(stalled_index, kDetectionTime + 2s);
+  for (int count = 0; count < 20; ++count) {
+    for (const bool is_stalled : {true, false}) {
+      cluster.get_site(stalled_index).set_disk_stalled(is_stalled);
+      cluster.run_for(is_stalled ? 3s : kDetectionTime);
+      state_view_numbers.insert(cluster.get_view().sites.at(site).state_view_number);
+    }
+  }
+  EXPECT_EQ(cluster.get_view().sites.at(site).state, SiteState::kSuspect);
+  EXPECT_LE(state_view_numbers.size(), 5);
+  set_sync_latency(stalled_index, HostOptions().sync_latency);
+  wait_for_disks();
+  expect_items("old");
+}
+
 TEST_P(StalledDisk, NeverTakesBothReplicasOfAShard) {
   put_items(cluster.get_client(), "old");
   const auto [primary, backup] = cluster.get_holders(1 + stalled_index);
