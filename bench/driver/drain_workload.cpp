@@ -12,6 +12,7 @@ constexpr uint32_t kLeaversPerHolder = 20;
 constexpr double kFullHeldMib = 2048;
 constexpr uint64_t kFramesPerHolder = 10'000;
 constexpr double kHolderPaddingS = 0.3;
+constexpr double kDrainPollIntervalS = 2;
 /// A moving item exists on up to four sites, and the hosts keep half their memory for the rest.
 constexpr double kMemoryPerHeldByte = 8;
 
@@ -51,6 +52,20 @@ class DrainWorkload final : public ProgramWorkload {
       }
     }
     return holders;
+  }
+
+  /// A full drain outlasts the stencil, and ends when only the servers are left.
+  void run_workload(const ReadyCluster& cluster, double deadline_s) override {
+    ProgramWorkload::run_workload(cluster, deadline_s);
+    const Options& options = get_context().options;
+    const auto is_running = [](const SiteStatus& site) { return site.state != SiteStatus::State::kOffline; };
+    while (options.server_count > 0 && options.has_churn &&
+           std::ranges::count_if(cluster.client.get_status().sites, is_running) > options.server_count) {
+      if (get_time_s() > deadline_s) {
+        throw std::runtime_error("the drain has not ended within --run-timeout");
+      }
+      sleep_interruptibly(kDrainPollIntervalS);
+    }
   }
 
   bool verify_answers(const ReadyCluster& cluster) override {

@@ -24,6 +24,8 @@ struct Options {
   uint32_t round_task_count = 32;
   bool has_churn = true;
   bool is_all_at_once = false;
+  uint32_t server_count = 0;  ///< The first sites are always on. If there are any, a drain includes all others.
+  bool announces_leaves = false;
   std::optional<double> crash_interval_s;
   uint32_t max_crash_count = 1000;
   uint32_t slow_site_count = 0;

@@ -18,6 +18,10 @@ constexpr double kRestartDelayS = 3;
 constexpr double kFreezeDurationS = 6;
 constexpr double kMinRecoveryS = 2;
 constexpr double kPowerCutDurationS = 8;
+/// The share of a full drain's core time that the work fills, since the servers would take long for any remainder.
+constexpr double kFullDrainLoad = 0.6;
+/// An announced drain begins this much later, since a real schedule is known hours ahead.
+constexpr double kLeaveNoticeS = 120;
 
 ChurnProfile get_churn_profile(const std::string& workload) {
   if (workload == "join-storm") {
@@ -81,7 +85,12 @@ Schedule::Schedule(const Options& options)
     initial_site_count_ = std::max(kMinSiteCount, options.site_count * kFullInitialSiteCount / kFullSiteCount);
   }
   if (profile_.drain) {
-    leaver_count_ = options.site_count * kFullLeaverCount / kFullSiteCount;
+    leaver_count_ = options.server_count > 0 ? options.site_count - options.server_count
+                                             : options.site_count * kFullLeaverCount / kFullSiteCount;
+  }
+  if (profile_.drain && !profile_.storm && options.announces_leaves) {
+    profile_.drain = {profile_.drain->begin_s + kLeaveNoticeS, profile_.drain->end_s + kLeaveNoticeS};
+    profile_.duration_s += kLeaveNoticeS;
   }
   const bool has_one_window = profile_.storm.has_value() != profile_.drain.has_value();
   for (std::optional<Window>* window : {&profile_.storm, &profile_.drain}) {
@@ -103,7 +112,7 @@ double Schedule::get_capacity_s(uint32_t core_count) const {
         (options_.site_count - initial_site_count_) * get_elapsed_fraction(profile_.storm, time_s);
     capacity_s += std::min<double>(site_count * options_.worker_count, core_count) * slice_s;
   }
-  return capacity_s;
+  return capacity_s * (profile_.drain && options_.server_count > 0 ? kFullDrainLoad : 1);
 }
 
 double Schedule::get_default_work_s(uint32_t core_count) const {
@@ -139,6 +148,7 @@ std::vector<Event> Schedule::generate_events(double time_scale, const std::vecto
     leavers.push_back(0);
     std::stable_partition(leavers.begin(), leavers.end(),
                           [&](uint32_t site) { return std::ranges::count(preferred_leavers, site) > 0; });
+    std::erase_if(leavers, [this](uint32_t site) { return site < options_.server_count; });
     leavers.resize(leaver_count_);
     add_transitions(Action::kLeave, *profile_.drain, leavers, generator, events);
   }

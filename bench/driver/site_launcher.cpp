@@ -115,6 +115,14 @@ std::filesystem::path SiteLauncher::get_log_file(uint32_t site) const {
   return directory_.get_path() / fmt::format("site-{}.log", site);
 }
 
+std::filesystem::path SiteLauncher::get_leave_time_file(uint32_t site) const {
+  return directory_.get_data_path() / fmt::format("site-{}.leave-time", site);
+}
+
+void SiteLauncher::announce_leave(uint32_t site, double delay_s) const {
+  cli::replace_file(get_leave_time_file(site), std::to_string(std::time(nullptr) + static_cast<int64_t>(delay_s)));
+}
+
 std::vector<std::pair<uint32_t, std::string>> SiteLauncher::read_log_tails(size_t max_byte_count) const {
   std::vector<std::pair<uint32_t, std::string>> tails;
   for (const auto& [site, address] : addresses_) {
@@ -142,6 +150,11 @@ std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t pro
                                         fmt::format("--link-rtt-ms={}", options_.link_rtt_ms)};
   if (!options_.memory_cap.empty()) {
     arguments.push_back("--memory=" + options_.memory_cap);
+  }
+  if (site < options_.server_count) {
+    arguments.emplace_back("--always-on");
+  } else if (options_.announces_leaves) {
+    arguments.push_back("--leave-time-file=" + get_leave_time_file(site).string());
   }
   arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
   const std::filesystem::path log_path = get_log_file(site);

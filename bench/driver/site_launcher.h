@@ -48,12 +48,15 @@ class SiteLauncher {
   /// Returns the last `max_byte_count` bytes of the log of each site that was started.
   std::vector<std::pair<uint32_t, std::string>> read_log_tails(size_t max_byte_count) const;
   std::unique_ptr<ChildProcess> start_site(uint32_t site, size_t process_index) const;
+  /// Tells the present and later processes of `site` that they will be stopped after `delay_s`.
+  void announce_leave(uint32_t site, double delay_s) const;
   /// Runs `neap status`, since the sites of --installation may not speak this executable's protocol. It fills only the
   /// fields that show whether the cluster is ready, and throws std::runtime_error if no site answers.
   ClusterStatus read_status(const ConnectOptions& connection) const;
 
  private:
   std::filesystem::path get_log_file(uint32_t site) const;
+  std::filesystem::path get_leave_time_file(uint32_t site) const;
   /// Returns the output of `neap` with `arguments`. Throws std::runtime_error if it fails.
   std::string run_neap(std::vector<std::string> arguments) const;
 

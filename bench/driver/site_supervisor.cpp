@@ -47,6 +47,9 @@ void SiteSupervisor::start_schedule(const std::vector<Event>& events, double sta
   for (const Event& event : events) {
     if (launcher_.get_addresses().contains(event.site)) {
       pending_events_.push_back({start_s + event.time_s, event.site, event.action});
+      if (event.action == Action::kLeave && launcher_.get_options().announces_leaves) {
+        launcher_.announce_leave(event.site, start_s + event.time_s - get_time_s());
+      }
     }
   }
 }
