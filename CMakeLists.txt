@@ -26,7 +26,7 @@ enable_testing()
 
 foreach(directory IN ITEMS src/sdk src/base src/parameters src/platform src/transfer src/membership src/replication
                            src/task src/store src/memory src/checkpoint src/program src/catalog src/repetition
-                           src/execution src/placement src/audit src/retry src/scheduler src/worker src/client
+                           src/execution src/placement src/scheduler src/worker src/client
                            src/command src/site src/monitor src/cli python examples apps/flood bench tests packaging)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -8,6 +8,7 @@ namespace neap {
 class AuditSender;
 class FrameRunner;
 class RepetitionQueue;
+class ResultChecker;
 
 /// The site's workers, as the attempts in its shards use them. The scheduler decides whose task is next.
 class TaskDispatcher {
@@ -25,6 +26,7 @@ class TaskDispatcher {
 
   virtual Executor& get_executor() = 0;
   virtual RepetitionQueue& get_repetition_queue() = 0;
+  virtual ResultChecker& get_result_checker() = 0;
   virtual AuditSender& get_audit_sender() = 0;
   /// As in Executor, but several runners of one program may each open and close it.
   virtual bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) = 0;

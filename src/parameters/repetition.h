@@ -15,7 +15,7 @@ NEAP_PARAMETER(Duration, max_audit_delay, 1s, 10ms, 2s);
 NEAP_PARAMETER(double, audit_budget_bytes_per_s, 10e6, 1e5, 1e8);
 /// Bounds the run time of the samples that wait for a flush, and so the burst of audits that follows it.
 NEAP_PARAMETER(Duration, max_audit_debt, 2s, 2s, 8s);
-/// A long audit is offered to the next site after this time.
+/// Only the first choice may accept the audit of a long task for at least this long.
 NEAP_PARAMETER(Duration, audit_offer_interval, 50ms, 10ms, 200ms);
 /// A failed or overdue task is offered to this many sites at once.
 NEAP_PARAMETER(size_t, retry_offer_count, 3, 1, 6);

@@ -1,1 +1,1 @@
-neap_add_layer(repetition USES neap_catalog)
+neap_add_layer(repetition SUBDIRECTORIES audit retry USES neap_catalog)

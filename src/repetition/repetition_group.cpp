@@ -15,7 +15,34 @@ RepetitionGroup::RepetitionGroup(RepetitionQueue& queue, Settings settings, Outc
   queue_.add_group(*this);
 }
 
-RepetitionGroup::~RepetitionGroup() { queue_.remove_group(*this); }
+RepetitionGroup::~RepetitionGroup() {
+  queue_.cancel_runs(*this);
+  queue_.remove_group(*this);
+}
+
+void RepetitionGroup::set_purpose(RepetitionPurpose purpose) {
+  NEAP_ASSERT(is_required_audit(settings_.purpose) && is_required_audit(purpose));
+  queue_.remove_group(*this);
+  settings_.purpose = purpose;
+  queue_.add_group(*this);
+}
+
+void RepetitionGroup::answer_request(ItemSnapshot answer) {
+  NEAP_ASSERT(is_retry(settings_.purpose) && running_tasks_.size() == 1);
+  queue_.resume_task(running_tasks_.front(), std::move(answer));
+}
+
+bool RepetitionGroup::is_queued() const {
+  return running_tasks_.empty() || queue_.executor_.is_task_queued(running_tasks_.front());
+}
+
+std::optional<TimePoint> RepetitionGroup::find_start_time() const {
+  return running_tasks_.empty() ? std::nullopt : std::optional(queue_.runs_.at(running_tasks_.front()).start_time);
+}
+
+const RepetitionGroup::Entry* RepetitionGroup::find_ready_entry() const {
+  return ready_indexes_.empty() || failure_timer_.is_pending() ? nullptr : &entries_.at(*ready_indexes_.begin());
+}
 
 void RepetitionGroup::add_repetition(Repetition repetition) {
   const uint64_t index = next_index_++;
@@ -48,7 +75,7 @@ void RepetitionGroup::cancel_repetitions() {
 
 void RepetitionGroup::mark_ready(uint64_t index) {
   ready_indexes_.insert(index);
-  queue_.host_.request_dispatch();
+  queue_.source_->request_dispatch();
 }
 
 std::optional<TimePoint> RepetitionGroup::get_oldest_add_time() const {

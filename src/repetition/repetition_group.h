@@ -12,23 +12,20 @@
 
 #include "platform/event_loop.h"
 #include "program/shard_messages.h"
+#include "repetition/purpose.h"
 #include "repetition/task_inputs.h"
 
 namespace neap {
 
 class RepetitionQueue;
 
-enum class RepetitionPurpose : uint8_t {
-  kReplay,  ///< Recomputes bodies after a failover, before the site's own tasks.
-  kBackup,  ///< Follows a primary's log, on idle workers, and on a share of all workers once it lags.
-};
-
 struct Repetition {
   Message inputs;  ///< An encoded TaskInputs. Any attachment may be a body reference.
   uint64_t expected_digest = kNoDigest;
   BodyId first_output_id = 0;  ///< If not 0, the buffers of list_output_bodies() have consecutive ids from this one.
   SiteId origin = kNoSite;     ///< It has computed `expected_digest`.
-  Duration origin_run_time{};
+  Duration origin_run_time{};  ///< For a retry, this site's estimate.
+  Perturbation perturbation = Perturbation::kNone;
 };
 
 struct RepetitionOutcome {
@@ -39,6 +36,11 @@ struct RepetitionOutcome {
   /// A replay or a backup's run that fails or is overdue here is retried, so this may be any site.
   SiteId site = kNoSite;
   TaskResult result;
+  TimePoint start_time;
+  // These concern only the runs of other sites' tasks.
+  bool has_started = true;
+  bool is_stopped = false;    ///< After a timeout, or because of the next.
+  bool is_preempted = false;  ///< It has given up its worker.
 
   bool is_match() const { return digest != kNoDigest && digest == repetition.expected_digest; }
 };
@@ -56,6 +58,7 @@ class RepetitionGroup {
     std::set<ShardId> peer_shards;   ///< Retries prefer their sites.
     bool avoids_origin = false;      ///< Set for kBackup. Retries go to a task's origin only as a last resort.
     bool must_copy_outputs = false;  ///< See Task.
+    std::function<void(const abi::Access&)> on_access_request;  ///< For a retry. answer_request() must follow.
   };
   /// It never runs inside a call of the group, and may destroy the group.
   using OutcomeHandler = std::function<void(RepetitionOutcome outcome)>;
@@ -71,6 +74,9 @@ class RepetitionGroup {
 
   /// Resolves the references to retained bodies at once, and the others when their bodies arrive.
   void add_repetition(Repetition repetition);
+  /// Changes a kRequiredAudit to a kAwaitedAudit.
+  void set_purpose(RepetitionPurpose purpose);
+  void answer_request(ItemSnapshot answer);
   /// Drops all repetitions, with no outcome.
   void cancel_repetitions();
   /// Returns the number of repetitions that have had no outcome.
@@ -78,7 +84,11 @@ class RepetitionGroup {
   /// Returns when the oldest of them was added, or nullopt.
   std::optional<TimePoint> get_oldest_add_time() const;
   /// Returns the number of cores that the running ones can use.
-  size_t count_useful_threads() const { return running_count_ * max_thread_count_; }
+  size_t count_useful_threads() const { return running_tasks_.size() * max_thread_count_; }
+  /// Returns whether the group's only repetition has no worker.
+  bool is_queued() const;
+  /// Returns when the oldest running repetition was submitted, or nullopt.
+  std::optional<TimePoint> find_start_time() const;
 
   /// Gives `body` to the waiting repetitions, and keeps it only if `id` is retained.
   void supply_body(BodyId id, const Buffer& body);
@@ -103,6 +113,8 @@ class RepetitionGroup {
     std::vector<std::pair<uint64_t, size_t>> consumers;  ///< The indexes of a waiting entry and of its attachment.
   };
 
+  /// Returns the entry that starts next, or null.
+  const Entry* find_ready_entry() const;
   void mark_ready(uint64_t index);
   /// `outcome` lacks its repetition. The group may be destroyed afterwards.
   void finish_repetition(uint64_t index, RepetitionOutcome outcome);
@@ -114,7 +126,7 @@ class RepetitionGroup {
   uint64_t next_index_ = 0;
   absl::btree_set<uint64_t> ready_indexes_;
   absl::flat_hash_map<BodyId, Body> bodies_;
-  size_t running_count_ = 0;
+  std::vector<TaskId> running_tasks_;
   size_t max_thread_count_ = 1;
   bool is_program_open_ = false;
   Timer failure_timer_;  ///< Reports a repetition that cannot start. None starts meanwhile.

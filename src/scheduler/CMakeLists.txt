@@ -1,1 +1,1 @@
-neap_add_layer(scheduler USES neap_audit neap_catalog neap_execution neap_retry)
+neap_add_layer(scheduler USES neap_catalog neap_execution)

@@ -19,16 +19,14 @@ constexpr uint32_t kBackfillReplayDivisor = 2;
 
 }  // namespace
 
-Dispatcher::Dispatcher(Platform& platform, const Membership& membership, Executor& executor, AuditSender& audit_sender,
-                       CatalogRequester send_request, Callback on_dispatching, Callback on_dispatched)
+Dispatcher::Dispatcher(Platform& platform, RepetitionService& service, Callback on_dispatching, Callback on_dispatched)
     : platform_(platform),
-      executor_(executor),
-      audit_sender_(audit_sender),
-      repetitions_(platform, membership, executor, *this, std::move(send_request)),
+      service_(service),
       on_dispatching_(std::move(on_dispatching)),
       on_dispatched_(std::move(on_dispatched)),
       dispatch_timer_(platform.loop) {
-  executor.set_listener(this);
+  executor_.set_listener(this);
+  service.set_source(*this);
 }
 
 void Dispatcher::add_runner(FrameRunner& runner) {
@@ -128,7 +126,7 @@ void Dispatcher::request_dispatch() {
 }
 
 bool Dispatcher::update_replay_wait() {
-  if (!repetitions_.needs_worker() || executor_.has_capacity()) {
+  if (!repetitions_.has_waiting_replica() || has_capacity()) {
     is_replay_waiting_ = false;
     replay_wait_timer_.cancel();
   } else if (!std::exchange(is_replay_waiting_, true)) {
@@ -137,7 +135,14 @@ bool Dispatcher::update_replay_wait() {
   return is_replay_waiting_ && !replay_wait_timer_.is_pending();
 }
 
+size_t Dispatcher::count_local_tasks() const {
+  return running_tasks_.size() + repetitions_.count_running_tasks(RepetitionPurpose::kReplay) +
+         repetitions_.count_running_tasks(RepetitionPurpose::kBackup);
+}
+
 void Dispatcher::dispatch_tasks() {
+  repetitions_.submit_served_tasks();
+  service_.server.handle_dispatch(/*is_dispatched=*/false);
   for (FrameRunner* runner : runners_) {
     runner->confirm_speculations();
   }
@@ -147,16 +152,16 @@ void Dispatcher::dispatch_tasks() {
   }
   if (!is_stopped_ && (update_replay_wait() || executor_.get_worker_count() == 0)) {
     repetitions_.submit_remote_tasks();
-  } else if (!is_stopped_ && executor_.has_capacity()) {
+  } else if (!is_stopped_ && has_capacity()) {
     for (RepetitionGroup* replay : get_replays()) {
       const bool is_backfill = is_backfill_replay(*replay, runners_, get_worker_count());
       const size_t task_limit =
           is_backfill ? (get_worker_count() + kBackfillReplayDivisor - 1) / kBackfillReplayDivisor : SIZE_MAX;
-      while (executor_.has_capacity() && repetitions_.count_running_tasks(RepetitionPurpose::kReplay) < task_limit &&
+      while (has_capacity() && repetitions_.count_running_tasks(RepetitionPurpose::kReplay) < task_limit &&
              repetitions_.submit_next_task(*replay, is_backfill ? kMaxBackfillPriority : UINT8_MAX)) {
       }
     }
-    repetitions_.submit_urgent_tasks();
+    repetitions_.submit_lagging_tasks();
     for (FrameRunner* runner : list_backlogged_runners(/*counts_previews=*/true)) {
       if (!runner->get_link().may_run_locally() || blocked_programs_.contains(runner->get_link().get_id().program) ||
           should_yield_to_replay(*runner, get_replays(), get_worker_count())) {
@@ -168,13 +173,17 @@ void Dispatcher::dispatch_tasks() {
         continue;
       }
       const size_t task_limit = compute_task_limit(*runner);
-      while (executor_.has_capacity() && running_tasks_.size() < task_limit &&
+      while (has_capacity() && running_tasks_.size() < task_limit &&
              (runner->submit_next_task() || runner->submit_speculative_task())) {
       }
       if (runner->is_fan_out_exhausted()) {
         break;  // A less urgent program's task would delay the next ones of this program.
       }
     }
+  }
+  // The audit of a long task, or a second run, is worth more than a sample.
+  service_.server.handle_dispatch(/*is_dispatched=*/true);
+  if (!is_stopped_ && has_capacity()) {
     repetitions_.submit_idle_tasks();
   }
   update_replay_wait();
@@ -183,14 +192,14 @@ void Dispatcher::dispatch_tasks() {
       runner->submit_interrupting_task();
     }
   }
-  idle_account_.record_state(get_worker_count(), running_tasks_.size() + repetitions_.get_running_count(), runners_,
-                             is_replaying());
+  idle_account_.record_state(get_worker_count(), count_local_tasks(), runners_, is_replaying());
   task_monitor_.schedule_poll();
   on_dispatched_();
 }
 
 void Dispatcher::stop_workers() {
   is_stopped_ = true;
+  service_.server.stop_serving();
   for (FrameRunner* runner : runners_) {
     runner->cancel_runs();
   }
@@ -201,28 +210,13 @@ void Dispatcher::stop_workers() {
 void Dispatcher::fill_counters(EngineCounters& counters) const {
   idle_account_.update_counters();
   counters.committed_frame_count = committed_frame_count_;
-  counters.run_time_ns = total_run_time_.count();
+  counters.run_time_ns = (total_run_time_ + repetitions_.get_backup_run_time()).count();
   counters.program_count = programs_.size();
-  counters.running_task_count = running_tasks_.size() + repetitions_.get_running_count();
+  counters.running_task_count = count_local_tasks();
   for (const FrameRunner* runner : runners_) {
     counters.frame_count += runner->get_graph().get_frame_count();
     counters.derived_bytes += runner->get_lineage().get_derived_bytes();
     counters.private_item_count += runner->get_graph().get_items().get_item_count();
-  }
-}
-
-bool Dispatcher::open_program(const ProgramUid& program, const Sha256Digest& module_digest) {
-  uint32_t& open_count = programs_.at(program).open_count;
-  if (open_count == 0 && !executor_.open_program(program, module_digest)) {
-    return false;
-  }
-  ++open_count;
-  return true;
-}
-
-void Dispatcher::close_program(const ProgramUid& program) {
-  if (--programs_.at(program).open_count == 0) {
-    executor_.close_program(program);
   }
 }
 
@@ -250,18 +244,18 @@ void Dispatcher::count_commits(uint64_t frame_count) {
 std::vector<TaskId> Dispatcher::list_running_tasks() const {
   std::vector<TaskId> tasks;
   std::ranges::copy(std::views::keys(running_tasks_), std::back_inserter(tasks));
-  repetitions_.append_running_tasks(tasks);
+  repetitions_.append_retriable_tasks(tasks);
   return tasks;
 }
 
 TaskDescription Dispatcher::describe_task(TaskId task) const {
-  return repetitions_.has_task(task) ? repetitions_.describe_task(task) : running_tasks_.at(task)->describe_task(task);
+  return is_repetition(task) ? repetitions_.describe_task(task) : running_tasks_.at(task)->describe_task(task);
 }
 
-void Dispatcher::set_result_site(TaskId task, SiteId site) {
+void Dispatcher::set_result_site(TaskId task, SiteId site, Duration run_time) {
   if (const auto runner = running_tasks_.find(task); runner != running_tasks_.end()) {
-    runner->second->set_result_site(task, site);
-  } else if (repetitions_.has_task(task)) {
+    runner->second->set_result_site(task, site, run_time);
+  } else if (is_repetition(task)) {
     repetitions_.set_result_site(task, site);
   }
 }
@@ -287,12 +281,6 @@ bool Dispatcher::has_ready_frames() const {
          std::ranges::any_of(runners_, [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
 }
 
-void Dispatcher::set_reserved_worker_count(size_t count) {
-  if (std::exchange(reserved_worker_count_, count) != count) {
-    request_dispatch();
-  }
-}
-
 void Dispatcher::set_blocked_programs(std::set<ProgramUid> programs) {
   if (programs != blocked_programs_) {
     blocked_programs_ = std::move(programs);
@@ -301,7 +289,7 @@ void Dispatcher::set_blocked_programs(std::set<ProgramUid> programs) {
 }
 
 void Dispatcher::handle_task_result(TaskResult result) {
-  if (repetitions_.has_task(result.id)) {
+  if (is_repetition(result.id)) {
     repetitions_.handle_task_result(std::move(result));
     return;
   }
@@ -321,9 +309,10 @@ void Dispatcher::handle_task_result(TaskResult result) {
 }
 
 bool Dispatcher::take_back_task(TaskId task) {
-  if (repetitions_.has_task(task)) {
-    repetitions_.take_back_task(task);
-  } else if (const auto runner = running_tasks_.extract(task)) {
+  if (is_repetition(task)) {
+    return repetitions_.take_back_task(task);
+  }
+  if (const auto runner = running_tasks_.extract(task)) {
     runner.mapped()->take_back_task(task);
   } else {
     return false;  // Its run on another site waits for an item.
@@ -332,7 +321,7 @@ bool Dispatcher::take_back_task(TaskId task) {
 }
 
 void Dispatcher::handle_access_request(TaskId task, const abi::Access& access) {
-  if (repetitions_.has_task(task)) {
+  if (is_repetition(task)) {
     repetitions_.handle_access_request(task, access);
   } else {
     running_tasks_.extract(task).mapped()->handle_access_request(task, access);

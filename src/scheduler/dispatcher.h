@@ -8,8 +8,7 @@
 
 #include "execution/task_dispatcher.h"
 #include "platform/platform.h"
-#include "repetition/repetition_queue.h"
-#include "retry/task_source.h"
+#include "repetition/repetition_service.h"
 #include "scheduler/idle_account.h"
 #include "scheduler/task_monitor.h"
 #include "task/executor.h"
@@ -17,14 +16,10 @@
 namespace neap {
 
 /// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
-class Dispatcher final : public TaskDispatcher,
-                         public TaskSource,
-                         private ExecutorListener,
-                         private RepetitionQueue::Host {
+class Dispatcher final : public TaskDispatcher, public TaskSource, private ExecutorListener {
  public:
   /// The callbacks run before and after the executor is given all that it can take.
-  Dispatcher(Platform& platform, const Membership& membership, Executor& executor, AuditSender& audit_sender,
-             CatalogRequester send_request, Callback on_dispatching, Callback on_dispatched);
+  Dispatcher(Platform& platform, RepetitionService& service, Callback on_dispatching, Callback on_dispatched);
 
   void add_runner(FrameRunner& runner) override;
   void remove_runner(FrameRunner& runner) override;
@@ -47,16 +42,19 @@ class Dispatcher final : public TaskDispatcher,
   uint32_t count_available_workers(const AttemptId& attempt) const {
     return get_worker_count() - std::min(task_monitor_.count_blocked_workers(attempt), get_worker_count());
   }
-  bool has_idle_worker() const {
-    return running_tasks_.size() + repetitions_.get_running_count() + reserved_worker_count_ < get_worker_count();
+  bool has_idle_worker() const override {
+    return running_tasks_.size() + repetitions_.count_reserved_workers() < get_worker_count();
   }
   void fill_counters(EngineCounters& counters) const;
 
   Executor& get_executor() override { return executor_; }
   RepetitionQueue& get_repetition_queue() override { return repetitions_; }
-  AuditSender& get_audit_sender() override { return audit_sender_; }
-  bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override;
-  void close_program(const ProgramUid& program) override;
+  AuditSender& get_audit_sender() override { return service_.audit_sender; }
+  ResultChecker& get_result_checker() override { return service_.arbiter; }
+  bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override {
+    return repetitions_.open_program(program, module_digest);
+  }
+  void close_program(const ProgramUid& program) override { repetitions_.close_program(program); }
   TaskId allocate_task_id() override { return ++last_task_id_; }
   void submit_task(FrameRunner& runner, Task task) override;
   void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) override;
@@ -65,18 +63,17 @@ class Dispatcher final : public TaskDispatcher,
 
   std::vector<TaskId> list_running_tasks() const override;
   TaskDescription describe_task(TaskId task) const override;
-  bool is_replayed_task(TaskId task) const override { return repetitions_.has_task(task); }
-  void set_result_site(TaskId task, SiteId site) override;
+  size_t get_own_task_count() const override { return running_tasks_.size(); }
+  bool is_retriable(TaskId task) const override { return !is_repetition(task) || repetitions_.is_retriable(task); }
+  void set_result_site(TaskId task, SiteId site, Duration run_time) override;
   void set_request_site(TaskId task, SiteId site) override;
   Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const override;
   bool has_ready_frames() const override;
-  void set_reserved_worker_count(size_t count) override;
   void set_blocked_programs(std::set<ProgramUid> programs) override;
 
  private:
   struct Program {
     uint32_t reference_count = 0;
-    uint32_t open_count = 0;
     Duration run_time{};
     Duration total_run_time{};  ///< Not weighted.
     double thread_count = 1;    ///< That a task can use: a mean, weighted by run time.
@@ -97,14 +94,17 @@ class Dispatcher final : public TaskDispatcher,
   }
   /// Returns whether replays or backups have found no free worker for a long time.
   bool update_replay_wait();
+  bool has_capacity() const { return !service_.server.is_reserving_worker() && executor_.has_capacity(); }
+  /// Returns the number of running tasks of frames, replays and backups.
+  size_t count_local_tasks() const;
   void dispatch_tasks();
   void retain_program(const ProgramUid& program);
   void release_program(const ProgramUid& program);
 
   Platform& platform_;
-  Executor& executor_;
-  AuditSender& audit_sender_;
-  RepetitionQueue repetitions_;
+  RepetitionService& service_;
+  Executor& executor_ = service_.retrying_executor;
+  RepetitionQueue& repetitions_ = service_.queue;
   Callback on_dispatching_;
   Callback on_dispatched_;
   std::vector<FrameRunner*> runners_;
@@ -113,7 +113,6 @@ class Dispatcher final : public TaskDispatcher,
   /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
   Duration run_time_floor_{};
   TaskId last_task_id_ = 0;
-  size_t reserved_worker_count_ = 0;
   std::set<ProgramUid> blocked_programs_;
   bool is_stopped_ = false;
   bool is_evacuating_ = false;

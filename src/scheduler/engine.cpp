@@ -1,6 +1,5 @@
 #include "scheduler/engine.h"
 
-#include "audit/auditor.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "catalog/catalog_shard.h"
@@ -11,8 +10,6 @@
 #include "membership/program_homes.h"
 #include "program/salvage.h"
 #include "replication/shard_reset.h"
-#include "retry/retrying_executor.h"
-#include "retry/serving_executor.h"
 #include "scheduler/blocked_write_monitor.h"
 #include "scheduler/item_offloader.h"
 #include "scheduler/speed_monitor.h"
@@ -24,6 +21,10 @@ namespace {
 
 /// Fewer slow tasks in a row may have been preempted, and say nothing about the site's speed.
 constexpr uint32_t kMinSpeedSampleCount = 6;
+/// A machine whose cores are all busy can take twice as long as an equal idle one.
+constexpr double kMinSlowdown = 2.5;
+/// One page fault or preemption can multiply a shorter run time.
+constexpr Duration kMinComparedTime = std::chrono::milliseconds(1);
 
 /// A state machine that tells the engine when replication destroys it.
 template <class Machine>
@@ -69,25 +70,17 @@ class SiteEngine final : public Engine {
         body_store_(platform, checkpoint_store == nullptr ? nullptr : &platform.storage.get_file_store()),
         memory_{platform, membership, body_store_, {platform, membership, messenger, body_store_}},
         checking_executor_(executor, membership),
-        executor_(checking_executor_, platform.loop, counters_, send_request_,
-                  {[this] { return dispatcher_.has_idle_worker(); },
-                   [this] { return dispatcher_.has_ready_frames() || serving_executor_.has_waiting_run(); },
-                   std::bind_front(&retry::SiteHealth::record_failure, &health_),
-                   std::bind_front(&retry::SiteHealth::record_overdue_run, &health_)}),
-        audit_sender_(platform, membership, messenger, counters_),
-        auditor_({platform, membership, audit_sender_, executor_, counters_, send_request_}, messenger,
-                 std::bind_front(&SiteEngine::handle_slowness, this)),
-        serving_executor_(executor_, platform, messenger, send_request_),
-        retrying_executor_(serving_executor_, platform, membership, messenger, health_),
+        repetitions_(platform, membership, messenger, checking_executor_,
+                     std::bind_front(&SiteEngine::submit_request, this),
+                     std::bind_front(&SiteEngine::handle_sample, this)),
         dispatcher_(
-            platform, membership, retrying_executor_, audit_sender_, send_request_,
+            platform, repetitions_,
             [this] {
               victim_.place_frames();
               speed_monitor_.forward_frames();
               balancer_.place_anchors();
             },
             [this] {
-              auditor_.set_has_idle_worker(dispatcher_.has_idle_worker());
               thief_.update_search();
               victim_.schedule_push();
               offloader_.schedule_check();
@@ -115,13 +108,6 @@ class SiteEngine final : public Engine {
                      [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); },
                      [&](const auto& content) { balancer_.handle_message(sender.site, content); }},
           decode<SchedulerMessage>(message));
-    });
-    serving_executor_.set_source(dispatcher_);
-    retrying_executor_.set_source(dispatcher_);
-    messenger.set_message_handler(Service::kRetry, [this](const ProcessId& sender, const Message& message) {
-      auto envelope = decode<retry::Envelope>(message);
-      envelope.is_from_server ? retrying_executor_.handle_message(sender.site, std::move(envelope))
-                              : serving_executor_.handle_message(sender, std::move(envelope));
     });
     if (checkpoint_store != nullptr) {
       checkpoint_store->set_retention_handler(
@@ -169,12 +155,12 @@ class SiteEngine final : public Engine {
   std::string explain_request(RequestId request) const override { return gateway_.explain_request(request); }
   void stop_workers() override {
     dispatcher_.stop_workers();
-    auditor_.stop_audits();
     balancer_.begin_leave();
-    serving_executor_.stop_serving();
   }
 
-  void set_replica_reader(ReplicaReader read_replica) override { auditor_.set_replica_reader(std::move(read_replica)); }
+  void set_replica_reader(ReplicaReader read_replica) override {
+    repetitions_.server.set_replica_reader(std::move(read_replica));
+  }
 
   std::set<ShardId> list_shards_awaiting_result_copies() const override {
     std::set<ShardId> shards;
@@ -189,6 +175,10 @@ class SiteEngine final : public Engine {
   EngineCounters get_counters() const override {
     EngineCounters counters = counters_;
     dispatcher_.fill_counters(counters);
+    counters.audited_task_count += repetitions_.counters.task_count;
+    counters.audit_mismatch_count += repetitions_.counters.mismatch_count;
+    counters.audit_run_time_ns += repetitions_.counters.run_time_ns;
+    counters.audit_sent_bytes += repetitions_.counters.sent_bytes;
     counters.migrated_item_count = memory_.counters.migrated_item_count;
     counters.copied_item_count = memory_.counters.copied_item_count;
     counters.invalidation_count = memory_.counters.invalidation_count;
@@ -235,17 +225,26 @@ class SiteEngine final : public Engine {
            list_working_sites(membership_.get_view()).size() <= 2;
   }
 
-  void handle_slowness(SiteId auditor, const SlownessReport& report) {
+  void handle_sample(SiteId auditor, const repetition::SampleReport& report) {
+    const Duration origin_time(report.origin_time_ns);
+    const bool is_slow = origin_time >= kMinSlowdown * Duration(report.auditor_time_ns);
+    if (!is_slow) {
+      slow_counts_.erase(auditor);
+    }
+    if (origin_time < kMinComparedTime && !report.is_speed_sample) {
+      return;
+    }
+    const uint32_t slow_count = is_slow && origin_time >= kMinComparedTime ? ++slow_counts_[auditor] : 0;
     speed_monitor_.compare_runs(auditor, Duration(report.origin_time_ns), Duration(report.auditor_time_ns));
     const bool is_harmless =
-        speed_monitor_.is_speed_published() && report.origin_time_ns < retry::kHarmfulSlowdown * report.auditor_time_ns;
-    if (report.slow_count == 0 || is_harmless || is_needed_for_verification()) {
+        speed_monitor_.is_speed_published() && report.origin_time_ns < kHarmfulSlowdown * report.auditor_time_ns;
+    if (slow_count == 0 || is_harmless || is_needed_for_verification()) {
       if (report.is_speed_sample) {
-        health_.clear_slowness();
+        repetitions_.health.clear_slowness();
       }
       return;
     }
-    if (report.slow_count >= kMinSpeedSampleCount) {
+    if (slow_count >= kMinSpeedSampleCount) {
       const double speed = 1.0 * Duration(report.auditor_time_ns) / Duration(report.origin_time_ns);
       balancer_.handle_message(auditor, SpeedReport{speed});
     }
@@ -254,11 +253,11 @@ class SiteEngine final : public Engine {
       return runner->get_graph().is_coupled() &&
              list_working_sites(membership_.get_view(), runner->get_link().get_site_filter()).size() > 1;
     });
-    if (!is_planned && health_.record_slowness(auditor, report)) {
-      audit_sender_.get_speed_sampler().request_sample(Duration(report.origin_time_ns));
+    if (!is_planned && repetitions_.health.record_slowness(auditor, report)) {
+      repetitions_.audit_sender.get_speed_sampler().request_sample(Duration(report.origin_time_ns));
     }
-    if (report.slow_count < kMinSpeedSampleCount) {
-      audit_sender_.draw_next_task();
+    if (slow_count < kMinSpeedSampleCount) {
+      repetitions_.audit_sender.draw_next_task();
     }
   }
 
@@ -306,14 +305,9 @@ class SiteEngine final : public Engine {
   std::map<ShardId, WorkShard*> work_shards_;
   std::map<ShardId, const WorkShardFollower*> followers_;
   size_t lost_shard_count_ = 0;
-  CatalogRequester send_request_ = std::bind_front(&SiteEngine::submit_request, this);
+  std::map<SiteId, uint32_t> slow_counts_;  ///< Of the consecutive slow samples, by auditor.
   ShardCheckingExecutor checking_executor_;
-  RepeatingExecutor executor_;
-  AuditSender audit_sender_;
-  Auditor auditor_;
-  retry::SiteHealth health_{memory_.platform, membership_};
-  retry::ServingExecutor serving_executor_;
-  retry::RetryingExecutor retrying_executor_;
+  RepetitionService repetitions_;
   Dispatcher dispatcher_;
   LoadGossip gossip_;
   Balancer balancer_;

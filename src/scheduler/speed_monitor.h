@@ -6,7 +6,6 @@
 // SpeedNotice, to the Spreader of each site. The notice expires, since a site that gets no tasks is not measured.
 #pragma once
 
-#include "execution/sampling/audit_sender.h"
 #include "scheduler/victim.h"
 
 namespace neap {

@@ -11,9 +11,13 @@ constexpr Duration kNameWaitPollInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-void FrameRunner::set_result_site(TaskId task, SiteId site) {
-  Speculator::Speculation* speculation = speculator_.find_speculation(task);
-  (speculation != nullptr ? speculation->remote_site : runs_.at(task).remote_site) = site;
+void FrameRunner::set_result_site(TaskId task, SiteId site, Duration run_time) {
+  if (Speculator::Speculation* speculation = speculator_.find_speculation(task)) {
+    speculation->remote_site = site;
+  } else {
+    runs_.at(task).remote_site = site;
+    runs_.at(task).remote_run_time = run_time;
+  }
   link_.add_task_site(site);
 }
 
@@ -154,7 +158,8 @@ void FrameRunner::sample_for_audit(Run& run) {
   if ((!is_sampled && !is_required) || !dispatcher_.get_executor().is_auditable(memory_.program)) {
     return;
   }
-  run.has_required_audit = is_required && required_audits_.add_audit(origin, copy_task_inputs(run), run.result);
+  run.has_required_audit =
+      is_required && required_audits_.add_audit(origin, copy_task_inputs(run), run.result, run.remote_run_time);
   if (is_sampled && run.has_required_audit) {
     audit_sampler_.reduce_debt(microthread, Duration(run.result.run_time_ns));
   } else if (is_sampled) {
@@ -175,7 +180,7 @@ void FrameRunner::audit_failed_run(const Run& run, bool has_result) {
     if (!run.remote_frees.empty()) {
       result.writes = run.original_writes;
     }
-    required_audits_.add_audit(origin, inputs, result);
+    required_audits_.add_audit(origin, inputs, result, run.remote_run_time);
     return;
   }
   inputs.requested_items.resize(run.last_request_index);  // The audit stops at that request.

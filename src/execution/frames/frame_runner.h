@@ -47,8 +47,8 @@ class FrameRunner {
   bool is_fan_out_exhausted() const;
   /// Starts the ready frames of kind kFree.
   void start_frees();
-  /// Notes that the result of `task`, which follows, comes from another site.
-  void set_result_site(TaskId task, SiteId site);
+  /// Notes that the result of `task`, which follows, has taken `run_time` on another site.
+  void set_result_site(TaskId task, SiteId site, Duration run_time);
   /// Notes that the access request of `task`, which follows, comes from `site`.
   void set_request_site(TaskId task, SiteId site);
   void handle_task_result(TaskResult result);
@@ -117,7 +117,8 @@ class FrameRunner {
     bool has_fetched = false;
     bool has_requested_access = false;
     bool is_fused = false;
-    SiteId remote_site = kNoSite;   ///< Set if the result is from another site.
+    SiteId remote_site = kNoSite;  ///< Set if the result is from another site.
+    Duration remote_run_time{};
     SiteId request_site = kNoSite;  ///< Of `last_request`, unless the task has run only here.
     abi::Access last_request;
     size_t last_request_index = 0;

@@ -51,8 +51,10 @@ void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
   const Task& task = inputs.task;
   Debt& debt = debts_.at(task.microthread);
   debt.time_since_offer = {};
-  const SiteId backup = sender_.find_working_backup(task.shard);
-  const SiteId auditor = backup != kNoSite ? backup : sender_.find_working_peer(kNoSite);
+  RepetitionPlacer& placer = sender_.get_placer();
+  const SiteId local_site = placer.get_local_site();
+  const SiteId backup = placer.find_working_backup(task.shard);
+  const SiteId auditor = backup != kNoSite ? backup : placer.find_next_working_site(local_site, {local_site});
   if (auditor == kNoSite) {
     debt = {};
     return;
@@ -63,20 +65,29 @@ void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
       ((auditor == backup && !insert_references(sent_inputs)) || !sender_.spend_budget(sent_inputs.get_byte_count()))) {
     return;
   }
+  const uint64_t result_digest = compute_result_digest(result);
+  if (result_digest == kNoDigest) {
+    return;
+  }
   const std::vector<Buffer*> outputs = list_output_bodies(result);
-  const AuditRequest request{.task = {link_.get_info().module_digest, std::move(sent_inputs), result.run_time_ns},
-                             .attempt = link_.get_id(),
-                             .microthread_name = link_.get_microthread_name(task.microthread),
-                             .shard = task.shard,
-                             .body_key_prefix = lineage_.get_bodies().get_key_prefix(),
-                             .first_output_id = outputs.empty() || auditor != backup ? 0 : outputs.front()->get_tag(),
-                             .input_digest = compute_digest(whole_inputs),
-                             .result_digest = compute_result_digest(result),
-                             .origin = sender_.get_local_site(),
-                             .is_speed_sample = is_speed_sample_};
-  sender_.send_message(auditor, request);
+  const repetition::Start start{
+      .purpose = RepetitionPurpose::kSample,
+      .attempt = link_.get_id(),
+      .module_digest = link_.get_info().module_digest,
+      .inputs = {.rest = std::move(sent_inputs)},
+      .terms = repetition::AuditTerms{
+          .audit_class = {local_site, task.microthread},
+          .microthread_name = link_.get_microthread_name(task.microthread),
+          .run_time_ns = result.run_time_ns,
+          .input_digest = compute_digest(whole_inputs),
+          .result_digest = result_digest,
+          .shard = task.shard,
+          .body_key_prefix = lineage_.get_bodies().get_key_prefix(),
+          .first_output_id = outputs.empty() || auditor != backup ? 0 : outputs.front()->get_tag(),
+          .is_speed_sample = is_speed_sample_}};
+  placer.send_sample(auditor, start);
   reduce_debt(task.microthread, Duration(result.run_time_ns));
-  record_audit(request, outputs.size());
+  record_audit(start, outputs.size());
 }
 
 void AuditSampler::reduce_debt(uint32_t microthread, Duration run_time) {
@@ -97,12 +108,12 @@ bool AuditSampler::insert_references(Message& inputs) const {
   return true;
 }
 
-void AuditSampler::record_audit(const AuditRequest& request, size_t output_count) {
-  for (const Buffer& input : request.task.inputs.attachments) {
+void AuditSampler::record_audit(const repetition::Start& start, size_t output_count) {
+  for (const Buffer& input : start.inputs.rest.attachments) {
     audited_output_ids_.erase(parse_body_reference(input).value_or(0));
   }
-  for (size_t index = 0; index < output_count && request.first_output_id != 0; ++index) {
-    audited_output_ids_.insert(request.first_output_id + index);
+  for (size_t index = 0; index < output_count && start.terms->first_output_id != 0; ++index) {
+    audited_output_ids_.insert(start.terms->first_output_id + index);
     if (audited_output_ids_.size() > kMaxAuditedOutputCount) {
       audited_output_ids_.erase(audited_output_ids_.begin());
     }

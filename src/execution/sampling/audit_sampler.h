@@ -9,7 +9,7 @@
 
 #include "execution/attempt_link.h"
 #include "execution/lineage/lineage_log.h"
-#include "execution/sampling/audit_sender.h"
+#include "repetition/audit/audit_sender.h"
 
 namespace neap {
 
@@ -34,7 +34,7 @@ class AuditSampler {
   void schedule_speed_sample(Duration run_time);
   /// Replaces the attachments that the backup holds by references. Returns false if one is derived and not there.
   bool insert_references(Message& inputs) const;
-  void record_audit(const AuditRequest& request, size_t output_count);
+  void record_audit(const repetition::Start& start, size_t output_count);
 
   AuditSender& sender_;
   AttemptLink& link_;

@@ -8,26 +8,21 @@
 // A run that another one verifies requires audits only of the site that runs its entry task, since its output is
 // published unconfirmed only if that site has computed all of it.
 //
-// The first request goes to the shard's backup, and names the large inputs that it holds. Later ones carry all inputs.
-// At first an audit may use only idle workers. It becomes urgent when it is a hundred times as old as its task was
-// long, and much sooner if its inputs are large or the shard has run out of frames. A shard without frames is not
-// passive during an urgent audit, or once it has been probed for termination. An urgent audit is repeated on further
-// sites at growing intervals. It holds up nothing while no other site runs tasks, and is given up once the task has
-// failed on several auditors.
-//
-// The audit of a long task delays the program if it queues behind another or is run twice. So it goes to the origin's
-// successor, which gives each site one, and is offered to further sites only until one *accepts* it. The result of a
-// retry needs none if its origin has one of the same kind in a shard of its own.
+// An audit (remote_audit.h) becomes awaited when it is a hundred times as old as its task was long, and much sooner if
+// its inputs are large or the shard has run out of frames. A shard without frames is not passive during an awaited
+// audit, or once it has been probed for termination. An audit holds up nothing while no other site runs tasks, and is
+// given up once the task has failed on several auditors.
 #pragma once
 
 #include "execution/attempt_link.h"
 #include "execution/lineage/lineage_log.h"
-#include "execution/sampling/audit_sender.h"
 #include "program/record_journal.h"
+#include "repetition/audit/audit_sender.h"
+#include "repetition/audit/remote_audit.h"
 
 namespace neap {
 
-class RequiredAudits final : private AuditListener {
+class RequiredAudits {
  public:
   struct Record {
     SiteId origin = kNoSite;
@@ -43,13 +38,13 @@ class RequiredAudits final : private AuditListener {
                  const RecordMap& records, std::function<void()> on_change);
   RequiredAudits(const RequiredAudits&) = delete;
   RequiredAudits& operator=(const RequiredAudits&) = delete;
-  ~RequiredAudits() override;
 
   bool is_enabled() const;
   /// Returns whether to call add_audit() for `result`, which `origin` has computed.
   bool is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const;
-  /// Returns false if the task cannot be audited, so that a later one must.
-  bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result);
+  /// Returns false if the task cannot be audited, so that a later one must. Unless `run_time` is 0, it replaces that of
+  /// `result`.
+  bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result, Duration run_time = {});
   /// Adds the audit of a run up to its request for `access`, which it made after `run_time`.
   void add_request_audit(SiteId origin, const TaskInputs& inputs, const abi::Access& access, Duration run_time);
 
@@ -57,59 +52,35 @@ class RequiredAudits final : private AuditListener {
   void handle_empty_shard();
   /// To be called when the attempt is about to end.
   void expedite_audits();
-  /// Returns whether an urgent audit waits for an auditor.
+  /// Returns whether an awaited audit waits for an auditor.
   bool is_pending() const;
   void describe_audits(std::vector<std::string>& lines) const;
   void collect_changes(std::vector<Mutation>& mutations);
 
  private:
   struct Audit {
-    Audit(EventLoop& loop, Record audit_record)
-        : record(std::move(audit_record)), offer_timer(loop), retry_timer(loop) {}
-
     Record record;
+    std::unique_ptr<RemoteAudit> remote;
     bool is_collected = false;
-    bool is_offer_repeated = false;
-    bool is_expedited = false;
-    bool has_auditor = false;  ///< Whether any site can run the task now.
-    SiteId last_auditor = kNoSite;
-    SiteId accepting_site = kNoSite;
-    uint32_t urgent_request_count = 0;
-    std::map<SiteId, PendingSend> requests;
-    std::set<SiteId> failed_sites;
-    Timer offer_timer;
-    Timer retry_timer;
+    bool has_seen_empty_shard = false;
   };
 
-  void handle_reply(SiteId auditor, const AuditReply& reply) override;
-  void handle_acceptance(SiteId auditor, const AuditAcceptance& acceptance) override;
-  void handle_query(SiteId sender, const AuditQuery& query) override;
-  void handle_view_change() override;
-  Duration find_run_time(const AttemptId& attempt, uint32_t microthread) const override;
   /// Returns false if the task cannot be audited.
   bool add_record(Record record);
   void mark_audited(const Record& record);
   Audit& insert_audit(uint64_t id, Record&& record);
-  SiteId select_auditor(const Audit& audit) const;
-  /// Replaces the attachments of `inputs` that the backup holds, or gets with a batch that has been cut, by references.
-  void insert_references(Message& inputs) const;
-  void send_request(uint64_t id, bool is_urgent);
-  /// Offers the audit to one site after another, until one accepts it or `site_count` have not.
-  void schedule_offers(uint64_t id, size_t site_count);
-  /// Sends an AuditOffer to a few sites, since the inputs are too large to send to each.
-  void search_idle_site(uint64_t id);
-  void schedule_urgent_request(uint64_t id, Duration delay);
+  /// Replaces the inputs that the backup holds, or gets with a batch that has been cut, by references.
+  void insert_references(repetition::Start& start) const;
+  void end_audit(uint64_t id);
 
-  AuditSender& sender_;
+  RepetitionPlacer& placer_;
   AttemptLink& link_;
   const LineageLog& lineage_;
   std::string key_prefix_;
   std::function<void()> on_change_;
   /// The bits of the kinds of effects that have had an audit, by origin and microthread.
   std::map<std::pair<SiteId, uint32_t>, uint32_t> audited_effects_;
-  std::map<uint32_t, Duration> run_times_;  ///< By microthread. That of a retry includes its overdue run here.
   std::map<uint64_t, Audit> audits_;
-  std::vector<std::pair<SiteId, AuditQuery>> queries_;  ///< With their senders. They wait for one of `audits_`.
   /// Those that ended after a rollback. Their records stay while the shard has frames, or else frequent rollbacks would
   /// cost an audit of every site each.
   std::vector<uint64_t> ended_ids_;

@@ -1,8 +1,8 @@
 #include <gtest/gtest-spi.h>
 
-#include "audit/verdict.h"
 #include "audit_fixture.h"
-#include "execution/sampling/audit_protocol.h"
+#include "repetition/audit/verdict.h"
+#include "repetition/task_inputs.h"
 
 namespace neap {
 namespace {

@@ -13,10 +13,10 @@ constexpr int kLastRound = 99;
 
 std::string encode_counter(char value) { return value + std::string(sizeof(uint64_t) - 1, '\0'); }
 
-/// Submits a durable program in which site 1 falsifies its 50th task.
+/// Submits a durable program in which site 1 falsifies its 50th task that sends a value. A join has none to falsify.
 ProgramUid submit_counted_rounds(AuditFixture& fixture, int change_round, const std::string& change) {
   fixture.select_error = [count = 0](size_t index, const Task& task) mutable {
-    return index == 1 && !task.is_audit && ++count == 50;
+    return index == 1 && !task.is_audit && task.slots.empty() && ++count == 50;
   };
   fixture.client.put_item("counter", encode_counter(0));
   fixture.last_program = fixture.client.submit_program({.module_path = NEAP_MODULE_DIRECTORY "/counted_rounds.so",

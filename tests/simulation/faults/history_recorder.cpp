@@ -4,7 +4,7 @@
 #include <set>
 #include <sstream>
 
-#include "retry/serving_executor.h"
+#include "repetition/task_source.h"
 
 namespace neap::faults {
 namespace {
@@ -44,7 +44,7 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
   void submit_task(Task task) override {
     if (recorder_.runs_.contains(task.program)) {
       std::shared_ptr<StartedTask>& last_task = recorder_.last_tasks_[{task.program, task.frame}];
-      if (task.id < retry::ServingExecutor::kFirstTaskId && !tasks_.contains(task.id)) {
+      if (!is_repetition(task.id) && !tasks_.contains(task.id)) {
         last_task = std::make_shared<StartedTask>(StartedTask{task.program, recorder_.take_timestamp()});
       }
       tasks_.emplace(task.id, last_task);

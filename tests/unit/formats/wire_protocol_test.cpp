@@ -5,15 +5,14 @@
 #include "client/client_protocol.h"
 #include "execution/lineage/confirmation.h"
 #include "execution/lineage/parked_envelopes.h"
-#include "execution/sampling/audit_protocol.h"
 #include "membership/overlay_router.h"
 #include "membership/site_transport.h"
 #include "memory/body_messages.h"
 #include "platform/real/frame.h"
 #include "platform/real/message_stream.h"
+#include "repetition/protocol.h"
 #include "replication/body_stream.h"
 #include "replication/protocol.h"
-#include "retry/protocol.h"
 #include "scheduler/item_offloader.h"
 #include "scheduler/steal_messages.h"
 #include "shard_records.h"
@@ -40,7 +39,6 @@ void add_framing_samples(Samples& samples) {
 TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   TypeSamples types = build_shard_record_samples();
   add_framing_samples(types.samples);
-  types.add_type<AuditMessage>("AuditMessage");
   types.add_type<replication::BodyEntry>("BodyEntry");
   types.add_type<BodyMessage>("BodyMessage");
   types.add_type<checkpoint::Envelope>("CheckpointEnvelope");
@@ -54,7 +52,7 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
   types.add_type<recovery_protocol::RecoveryMessage>("RecoveryMessage");
   types.add_type<replication::Envelope>("ReplicationEnvelope");
-  types.add_type<retry::Envelope>("RetryEnvelope");
+  types.add_type<repetition::Envelope>("RepetitionEnvelope");
   types.add_type<client_protocol::SiteMessage>("SiteMessage");
   types.add_type<ShardConfirmation>("ShardConfirmation");
   types.add_type<SpaceProbe>("SpaceProbe");

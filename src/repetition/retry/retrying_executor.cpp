@@ -1,16 +1,17 @@
-#include "retry/retrying_executor.h"
+#include "repetition/retry/retrying_executor.h"
 
 #include <fmt/core.h>
 
-#include "base/overloaded.h"
+#include "base/assert.h"
 #include "catalog/explanation.h"
 #include "membership/large_pool.h"
 #include "parameters/repetition.h"
 
-namespace neap::retry {
+namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
+using namespace repetition;
 
 /// In a large pool, this many rounds of offers go to the site's ring neighbours.
 constexpr uint32_t kNeighbourRoundCount = 4;
@@ -22,8 +23,6 @@ constexpr int kLargePoolBackoffFactor = 4;
 /// A task is not overdue before its inputs could have been sent this many times.
 constexpr int kTransferTimeFactor = 6;
 constexpr Duration kMinOfferInterval = 250ms;
-constexpr uint64_t kHeartbeatPollCount = 1s / kPollInterval;
-constexpr Duration kMinHeartbeatTimeout = 10s;
 constexpr uint32_t kMaxDoublingCount = 6;
 /// A program that the only site with workers cannot run fails if no other has joined after this time.
 constexpr Duration kMaxSiteWaitTime = 10min;
@@ -53,13 +52,13 @@ TaskResult make_divergence_failure(const TaskDescription& description) {
 
 }  // namespace
 
-RetryingExecutor::RetryingExecutor(Executor& executor, Platform& platform, Membership& membership, Messenger& messenger,
-                                   SiteHealth& health)
+RetryingExecutor::RetryingExecutor(Executor& executor, Membership& membership, RepetitionPlacer& placer,
+                                   SiteHealth& health, RunTimeHandler on_overdue_run)
     : ForwardingExecutor(executor),
-      platform_(platform),
       membership_(membership),
-      messenger_(messenger),
-      health_(health) {
+      placer_(placer),
+      health_(health),
+      on_overdue_run_(std::move(on_overdue_run)) {
   membership.add_view_handler([this](const ViewChange& /*change*/) {
     may_run_locally_ = may_run_tasks(membership_.get_view(), get_local_site());
   });
@@ -81,11 +80,10 @@ bool RetryingExecutor::has_capacity() const {
 
 void RetryingExecutor::submit_task(Task task) {
   schedule_poll();
-  if (may_run_locally_ && get_worker_count() > 0 &&
-      (!source_->is_replayed_task(task.id) || ForwardingExecutor::has_capacity())) {
+  if (may_run_locally_ && get_worker_count() > 0 && (!is_repetition(task.id) || ForwardingExecutor::has_capacity())) {
     ForwardingExecutor::submit_task(std::move(task));
   } else {
-    start_round(add_retry(task.id, /*has_local_run=*/false));  // A replay, which cannot move like a frame.
+    start_round(add_retry(task.id, /*has_local_run=*/false));  // A repetition cannot move like a frame.
   }
 }
 
@@ -94,7 +92,7 @@ void RetryingExecutor::handle_capacity_change() {
   for (Retry& retry : std::views::values(retries_)) {
     if (retry.runs.empty() && retry.failures.is_empty() && !retry.deferred_result && !retry.pending_request &&
         may_run_locally_ && get_worker_count() > 0 && ForwardingExecutor::has_capacity()) {
-      set_offered_sites(retry, {});
+      retry.remote.withdraw_offers();
       retry.runs[get_local_site()] = {};
       ForwardingExecutor::submit_task(retry.description.inputs.task);
     }
@@ -109,9 +107,6 @@ void RetryingExecutor::resume_task(TaskId task, ItemSnapshot snapshot) {
     const Duration transfer_time = kTransferTimeFactor * platform_.estimate_transfer_time(snapshot.body.size());
     retry->transfer_time += transfer_time;
     retry->round_delay += retry->runs.empty() ? Duration() : transfer_time;
-    for (Run& run : std::views::values(retry->runs)) {
-      run.timeout += transfer_time;
-    }
     retry->description.inputs.requested_items.push_back(std::move(snapshot));
     answer_requests(*retry);
   } else {
@@ -146,7 +141,7 @@ bool RetryingExecutor::is_task_queued(TaskId task) const {
   const auto entry = retries_.find(task);
   return entry == retries_.end() || entry->second.runs.contains(get_local_site())
              ? ForwardingExecutor::is_task_queued(task)
-             : std::ranges::all_of(std::views::values(entry->second.runs), &Run::is_queued);
+             : entry->second.remote.are_runs_queued();
 }
 
 std::string RetryingExecutor::explain_task(TaskId task) const {
@@ -171,7 +166,8 @@ RetryingExecutor::Retry* RetryingExecutor::find_retry(TaskId task) {
 
 RetryingExecutor::Retry& RetryingExecutor::add_retry(TaskId task, bool has_local_run) {
   const Duration age = ages_.contains(task) ? ages_.at(task) : Duration();
-  Retry& retry = retries_[task] = {source_->describe_task(task), platform_.loop.get_time() - age};
+  Retry& retry =
+      retries_.try_emplace(task, *this, source_->describe_task(task), platform_.loop.get_time() - age).first->second;
   retry.transfer_time =
       kTransferTimeFactor * platform_.estimate_transfer_time(count_input_bytes(retry.description.inputs));
   if (has_local_run) {
@@ -184,7 +180,6 @@ RetryingExecutor::Retry& RetryingExecutor::add_retry(TaskId task, bool has_local
 }
 
 void RetryingExecutor::erase_retry(Retry& retry) {
-  set_offered_sites(retry, {});
   while (!retry.runs.empty()) {
     stop_run(retry, retry.runs.begin()->first);
   }
@@ -194,17 +189,12 @@ void RetryingExecutor::erase_retry(Retry& retry) {
   retries_.erase(retry.get_id());
 }
 
-Channel RetryingExecutor::get_channel(const Retry& retry, SiteId server) const {
-  const auto run = retry.runs.find(server);
-  return {messenger_, server, retry.get_id(), run == retry.runs.end() ? 0 : run->second.id};
-}
-
 void RetryingExecutor::stop_run(Retry& retry, SiteId site) {
   if (site == get_local_site()) {
     interrupt_task(retry.get_id());
     ForwardingExecutor::cancel_task(retry.get_id());
   } else {
-    get_channel(retry, site).send_content(Cancellation{});
+    retry.remote.cancel_run(site);
   }
   retry.runs.erase(site);
 }
@@ -216,7 +206,6 @@ void RetryingExecutor::schedule_poll() {
 }
 
 void RetryingExecutor::poll_tasks() {
-  ++poll_count_;
   for (auto entry = retries_.begin(); entry != retries_.end();) {
     const TaskId task = entry->first;
     poll_retry(entry->second);
@@ -253,21 +242,11 @@ void RetryingExecutor::poll_tasks() {
 }
 
 void RetryingExecutor::poll_retry(Retry& retry) {
-  for (auto next = retry.runs.begin(); next != retry.runs.end();) {
-    auto& [site, run] = *next++;
-    run.age += run.request_count == run.answer_count ? kPollInterval : Duration();
-    if (site == get_local_site()) {
-      const bool is_queued =
-          run.request_count == run.answer_count && ForwardingExecutor::is_task_queued(retry.get_id());
-      run.queue_time += is_queued ? kPollInterval : Duration();
-      continue;
-    }
-    run.silence += kPollInterval;
-    if (run.silence > run.timeout || !membership_.get_view().is_site_live(site)) {
-      retry.timeout_count += run.silence > run.timeout ? 1 : 0;
-      stop_run(retry, site);
-    } else if (poll_count_ % kHeartbeatPollCount == 0) {
-      get_channel(retry, site).send_content(Heartbeat{run.answer_count});
+  for (auto& [site, run] : retry.runs) {
+    if (run.request_count == run.answer_count) {
+      run.age += kPollInterval;
+      run.queue_time +=
+          site == get_local_site() && ForwardingExecutor::is_task_queued(retry.get_id()) ? kPollInterval : Duration();
     }
   }
   retry.round_delay -= kPollInterval;
@@ -318,12 +297,15 @@ void RetryingExecutor::start_round(Retry& retry) {
     deliver_result(retry, make_divergence_failure(description));
     return;
   }
-  set_offered_sites(retry, choose_servers(retry, std::move(sites)));
-  for (const SiteId site : retry.offered_sites) {
-    get_channel(retry, site).send_content(Offer{task.program, task.microthread, age.count(), has_no_run});
-    platform_.trace.add_count("retry_offer_count", 1);
+  sites = choose_servers(retry, std::move(sites));
+  retry.remote.send_offers(sites, {has_no_run ? RepetitionPurpose::kRetry : RepetitionPurpose::kSecondRun,
+                                   {task.program},
+                                   task.microthread,
+                                   age.count()});
+  if (!sites.empty()) {
+    platform_.trace.add_count("retry_offer_count", sites.size());
   }
-  if (has_no_run && retry.offered_sites.empty() && get_worker_count() > 0) {
+  if (has_no_run && sites.empty() && get_worker_count() > 0) {
     retry.runs[get_local_site()] = {};
     ForwardingExecutor::submit_task(task);
   }
@@ -347,66 +329,23 @@ std::vector<SiteId> RetryingExecutor::choose_servers(const Retry& retry, std::ve
   return sites;
 }
 
-void RetryingExecutor::set_offered_sites(Retry& retry, std::vector<SiteId> sites) {
-  for (const SiteId site : std::exchange(retry.offered_sites, std::move(sites))) {
-    if (std::ranges::count(retry.offered_sites, site) == 0 && !retry.runs.contains(site)) {
-      get_channel(retry, site).send_content(Cancellation{});
-    }
-  }
-}
-
-void RetryingExecutor::handle_message(SiteId server, Envelope envelope) {
-  Retry* retry = find_retry(envelope.task);
-  if (retry == nullptr) {
-    return;
-  }
-  if (const auto* acceptance = std::get_if<Acceptance>(&envelope.content)) {
-    if (std::ranges::count(retry->offered_sites, server) > 0) {
-      handle_acceptance(*retry, server, Duration(acceptance->run_time_ns));
-    }
-  } else if (const auto run = retry->runs.find(server); run != retry->runs.end() && run->second.id == envelope.run_id) {
-    run->second.silence = {};
-    handle_run_message(*retry, server, std::move(envelope.content));
-  }
-}
-
-void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server, Duration expected_time) {
+void RetryingExecutor::start_run(Retry& retry, SiteId server, Duration expected_time) {
   const TaskInputs& inputs = retry.description.inputs;
-  Message message = encode(inputs.task);
+  Message message = encode(TaskInputs{inputs.task});
   if (!message.is_intact() || !std::ranges::all_of(inputs.requested_items, &Buffer::is_intact, &ItemSnapshot::body)) {
     deliver_result(retry, {.error = "checksum mismatch in an input of " + retry.description.microthread_name,
                            .error_kind = TaskErrorKind::kDamage});
     return;
   }
-  const Duration timeout =
-      (kMinHeartbeatTimeout + retry.transfer_time) * (1U << std::min(retry.timeout_count, kMaxDoublingCount));
-  retry.runs[server] = {
-      .id = platform_.loop.generate_random() | 1U, .timeout = timeout, .expected_time = expected_time};
-  const Channel channel = get_channel(retry, server);
-  channel.send_content(Start{retry.description.module_digest, timeout.count(), retry.runs.size() == 1,
-                             channel.send_fragments(std::move(message))});
+  retry.remote.start_run(server,
+                         {.purpose = retry.runs.empty() ? RepetitionPurpose::kRetry : RepetitionPurpose::kSecondRun,
+                          .attempt = {inputs.task.program},
+                          .module_digest = retry.description.module_digest,
+                          .inputs = {.rest = std::move(message)}});
+  retry.runs[server] = {.expected_time = expected_time};
   platform_.trace.add_count("retry_started_count", 1);
   platform_.reach_fault_point("retry.started");
-  set_offered_sites(retry, {});
-}
-
-void RetryingExecutor::handle_run_message(Retry& retry, SiteId server, Content content) {
-  Run& run = retry.runs.at(server);
-  std::visit(Overloaded{[&](Fragment& fragment) { run.assembler.add_fragment(std::move(fragment)); },
-                        [&](ItemRequest& request) { handle_request(retry, server, request.access); },
-                        [&](Completion& completion) {
-                          const auto message = run.assembler.complete_payload(std::move(completion.result));
-                          message ? handle_result(retry, server, decode<TaskResult>(*message))
-                                  : stop_run(retry, server);
-                        },
-                        [&](Heartbeat& heartbeat) {
-                          run.is_queued = heartbeat.is_queued;
-                          if (heartbeat.sent_count != run.request_count) {
-                            stop_run(retry, server);
-                          }
-                        },
-                        [&](auto& /*cancellation*/) { retry.runs.erase(server); }},
-             content);
+  retry.remote.withdraw_offers();
 }
 
 void RetryingExecutor::handle_access_request(TaskId task, const abi::Access& access) {
@@ -423,7 +362,7 @@ void RetryingExecutor::handle_request(Retry& retry, SiteId site, const abi::Acce
   const uint64_t index = retry.runs.at(site).request_count++;
   if (index == answers.size() && !retry.pending_request && !retry.deferred_result) {
     retry.pending_request = access;
-    set_offered_sites(retry, {});
+    retry.remote.withdraw_offers();
     source_->set_request_site(retry.get_id(), site);
     listener_->handle_access_request(retry.get_id(), access);
   } else if (access == (index < answers.size() ? answers[index].access : retry.pending_request)) {
@@ -441,12 +380,15 @@ void RetryingExecutor::answer_requests(Retry& retry) {
     if (run.answer_count < std::min<uint64_t>(run.request_count, answers.size())) {
       const ItemSnapshot& answer = answers[run.answer_count++];
       site == get_local_site() ? ForwardingExecutor::resume_task(retry.get_id(), answer)
-                               : get_channel(retry, site).send_content(answer);
+                               : retry.remote.answer_request(site, answer);
     }
   }
 }
 
 void RetryingExecutor::handle_task_result(TaskResult result) {
+  if (!source_->is_retriable(result.id)) {
+    return listener_->handle_task_result(std::move(result));
+  }
   Retry* retry = find_retry(result.id);
   if (result.error.empty()) {
     health_.record_success(Duration(result.run_time_ns));
@@ -475,19 +417,21 @@ void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult resul
   const bool is_for_listener =
       result.error.empty() || result.error_kind == TaskErrorKind::kDamage ||
       (result.error_kind != TaskErrorKind::kSiteFault && (task.is_fused() || !task.followers.empty()));
+  const Duration run_time(result.run_time_ns);
   const bool has_succeeded = is_complete && result.error.empty();
   if (retry.deferred_result && !has_succeeded) {
     return deliver_result(retry, *std::move(retry.deferred_result));
   }
   if (retry.deferred_result) {
     result.run_time_ns = retry.deferred_result->run_time_ns;  // As in record_wasted_run().
+    on_overdue_run_(task.program, task.microthread, Duration(result.run_time_ns));
   } else if (has_succeeded && site == get_local_site() && should_await_server(retry, result)) {
     retry.deferred_result = std::move(result);
     return platform_.reach_fault_point("retry.result_deferred");
   }
   if (is_complete && is_for_listener) {
     if (site != get_local_site() && result.error.empty()) {
-      source_->set_result_site(task.id, site);
+      source_->set_result_site(task.id, site, run_time);
       record_wasted_run(retry, site, result);
     } else if (retry.round_count > 0 && retry.start_time >= backoff_end_time_) {
       // An offer that the backoff has delayed may only have been too late, so it does not extend the backoff.
@@ -523,15 +467,17 @@ void RetryingExecutor::record_wasted_run(const Retry& retry, SiteId server, Task
         retry.start_time, age - local->second.queue_time,
         fmt::format("{} had not ended after {} ms, and took {} ms on {}", retry.description.microthread_name, age / 1ms,
                     Duration(result.run_time_ns) / 1ms, describe_site(membership_.get_view(), server)));
+    on_overdue_run_(retry.description.inputs.task.program, retry.description.inputs.task.microthread, age);
     // Placement derives this site's load and speed from the run times of its frames.
     result.run_time_ns = std::max<uint64_t>(result.run_time_ns, age.count());
   }
 }
 
 void RetryingExecutor::deliver_result(Retry& retry, TaskResult result) {
+  NEAP_ASSERT(!retry.pending_request);
   result.id = retry.get_id();
   erase_retry(retry);
   listener_->handle_task_result(std::move(result));
 }
 
-}  // namespace neap::retry
+}  // namespace neap

@@ -1,4 +1,4 @@
-#include "audit/verdict.h"
+#include "repetition/audit/verdict.h"
 
 namespace neap {
 namespace {

@@ -1,11 +1,11 @@
-#include "retry/site_health.h"
+#include "repetition/retry/site_health.h"
 
 #include <fmt/core.h>
 
 #include "catalog/explanation.h"
 #include "membership/working_sites.h"
 
-namespace neap::retry {
+namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
@@ -60,7 +60,7 @@ bool SiteHealth::may_suspend_site(bool is_for_slowness) const {
   return has_working_peer() && (!is_for_slowness || may_suspend_for_slowness(membership_.get_view()));
 }
 
-bool SiteHealth::record_slowness(SiteId auditor, const SlownessReport& report) {
+bool SiteHealth::record_slowness(SiteId auditor, const repetition::SampleReport& report) {
   const uint64_t slowdown = report.origin_time_ns / report.auditor_time_ns;
   // As with overdue runs, three suffice if each has wasted much time.
   const bool is_long = Duration(report.origin_time_ns) - Duration(report.auditor_time_ns) >= kMinWastedTime;
@@ -137,4 +137,4 @@ void SiteHealth::update_view() {
   }
 }
 
-}  // namespace neap::retry
+}  // namespace neap

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "execution/sampling/audit_protocol.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
+#include "repetition/protocol.h"
 
-namespace neap::retry {
+namespace neap {
 
 /// A site this slow delays whatever waits for it, and adds little. One that is less slow is suspended only if it keeps
 /// holding tasks that a faster site is free to run.
@@ -24,7 +24,7 @@ class SiteHealth {
   /// A run was stopped after `run_time`, since another site had completed the task.
   void record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description);
   /// Any slow audit raises a suspicion, and only speed samples confirm it. Returns whether it needs another sample.
-  bool record_slowness(SiteId auditor, const SlownessReport& report);
+  bool record_slowness(SiteId auditor, const repetition::SampleReport& report);
   /// A speed sample was not slow.
   void clear_slowness() { slowness_score_ = 0; }
   /// Returns whether successful runs have yet to offset the wasted ones.
@@ -56,4 +56,4 @@ class SiteHealth {
   Timer resumption_timer_{platform_.loop};
 };
 
-}  // namespace neap::retry
+}  // namespace neap

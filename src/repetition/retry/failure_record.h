@@ -2,7 +2,7 @@
 
 #include "repetition/task_description.h"
 
-namespace neap::retry {
+namespace neap {
 
 /// The failed runs of one task. They decide where it runs next, and when its program is at fault.
 class FailureRecord {
@@ -27,4 +27,4 @@ class FailureRecord {
   TaskResult reported_failure_;
 };
 
-}  // namespace neap::retry
+}  // namespace neap

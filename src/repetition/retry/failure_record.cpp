@@ -1,8 +1,8 @@
-#include "retry/failure_record.h"
+#include "repetition/retry/failure_record.h"
 
 #include <fmt/core.h>
 
-namespace neap::retry {
+namespace neap {
 namespace {
 
 /// With a tenth of the sites broken, one in 10^7 of their tasks meets only broken sites in this many runs.
@@ -82,4 +82,4 @@ TaskResult FailureRecord::make_verdict() const {
   return verdict;
 }
 
-}  // namespace neap::retry
+}  // namespace neap

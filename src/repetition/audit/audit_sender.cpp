@@ -1,4 +1,4 @@
-#include "execution/sampling/audit_sender.h"
+#include "repetition/audit/audit_sender.h"
 
 #include <bit>
 #include <cmath>
@@ -24,13 +24,8 @@ constexpr Duration kProbationTime = std::chrono::minutes(10);
 
 }  // namespace
 
-AuditSender::AuditSender(Platform& platform, Membership& membership, Messenger& messenger, EngineCounters& counters)
-    : platform_(platform),
-      membership_(membership),
-      messenger_(messenger),
-      counters_(counters),
-      random_(membership.get_local_process().incarnation),
-      budget_bytes_(kInitialBudgetBytes) {
+AuditSender::AuditSender(Membership& membership, RepetitionPlacer& placer)
+    : placer_(placer), random_(membership.get_local_process().incarnation), budget_bytes_(kInitialBudgetBytes) {
   membership.add_view_handler([this](const ViewChange& /*change*/) { handle_view_change(); });
   draw_gap();
 }
@@ -47,18 +42,15 @@ void AuditSender::draw_gap() {
 }
 
 void AuditSender::handle_view_change() {
-  if (find_suspension(membership_.get_view(), membership_.get_local_process().site)) {
+  if (find_suspension(get_view(), get_local_site())) {
     short_task_count_ = 0;
   }
-  const uint64_t count = count_wrong_results(membership_.get_view(), membership_.get_local_process().site);
+  const uint64_t count = count_wrong_results(get_view(), get_local_site());
   if (std::exchange(wrong_result_count_, count) < count) {
     probation_timer_.start(kProbationTime, [] {});
     draw_gap();
   } else if (count == 0) {
     probation_timer_.cancel();
-  }
-  for (AuditListener* listener : listeners_) {
-    listener->handle_view_change();
   }
 }
 
@@ -82,48 +74,6 @@ bool AuditSender::draw_task(Duration run_time) {
   return true;
 }
 
-SiteId AuditSender::find_working_backup(ShardId shard) const {
-  const View& view = membership_.get_view();
-  const auto config = view.shards.find(shard);
-  const SiteId backup = config == view.shards.end() ? kNoSite : config->second.backup.site;
-  return backup != membership_.get_local_process().site && is_working_site(view, backup) ? backup : kNoSite;
-}
-
-SiteId AuditSender::find_working_peer(SiteId excluded_site) const {
-  // The successor in id order, so that each site serves few others and over one connection.
-  return find_next_working_site(get_local_site(), {get_local_site(), excluded_site});
-}
-
-SiteId AuditSender::find_next_working_site(SiteId previous_site, const std::set<SiteId>& excluded_sites) const {
-  const View& view = membership_.get_view();
-  auto site = view.sites.upper_bound(previous_site);
-  for (size_t step = 0; step < view.sites.size(); ++step, ++site) {
-    site = site == view.sites.end() ? view.sites.begin() : site;
-    if (!excluded_sites.contains(site->first) && is_working_site(view, site->first)) {
-      return site->first;
-    }
-  }
-  return kNoSite;
-}
-
-PendingSend AuditSender::queue_request(SiteId auditor, AuditRequest request) {
-  return messenger_.await_send_capacity(auditor, Priority::kBackground, [this, auditor, request = std::move(request)] {
-    send_message(auditor, request);
-  });
-}
-
-uint64_t AuditSender::allocate_audit_id() {
-  return derive_uid({get_local_site(), membership_.get_local_process().incarnation}, ++required_audit_count_).low | 1U;
-}
-
-Duration AuditSender::find_run_time(const AttemptId& attempt, uint32_t microthread) const {
-  Duration run_time{};
-  for (const AuditListener* listener : listeners_) {
-    run_time = std::max(run_time, listener->find_run_time(attempt, microthread));
-  }
-  return run_time;
-}
-
 bool AuditSender::spend_budget(size_t byte_count) {
   const double cost_bytes = static_cast<double>(byte_count) + kRequestOverheadBytes;
   if (cost_bytes > budget_bytes_) {
@@ -131,12 +81,6 @@ bool AuditSender::spend_budget(size_t byte_count) {
   }
   budget_bytes_ -= cost_bytes;
   return true;
-}
-
-void AuditSender::send_message(SiteId receiver, const AuditMessage& message) {
-  Message encoded = encode(message);
-  counters_.audit_sent_bytes += receiver == membership_.get_local_process().site ? 0 : encoded.get_byte_count();
-  messenger_.send_message(receiver, Service::kAudit, Priority::kBackground, std::move(encoded));
 }
 
 }  // namespace neap

@@ -1,6 +1,6 @@
-#include "retry/protocol.h"
+#include "repetition/protocol.h"
 
-namespace neap::retry {
+namespace neap::repetition {
 namespace {
 
 constexpr size_t kMaxFragmentBytes = size_t{16} << 20U;
@@ -9,8 +9,16 @@ constexpr size_t kMaxFragmentAttachmentCount = 1024;
 }  // namespace
 
 void Channel::send_content(Content content) const {
-  messenger.send_message(peer, Service::kRetry, Priority::kBulk,
-                         encode(Envelope{task, run_id, is_server, std::move(content)}));
+  Message message = encode(Envelope{request_id, run_id, is_server, audit_counters != nullptr, std::move(content)});
+  if (audit_counters != nullptr) {
+    audit_counters->sent_bytes += message.get_byte_count();
+  }
+  messenger.send_message(peer, Service::kRetry, get_priority(), std::move(message));
+}
+
+void Channel::send_start(Start start) const {
+  start.inputs = send_fragments(std::move(start.inputs.rest));
+  send_content(std::move(start));
 }
 
 Payload Channel::send_fragments(Message message) const {
@@ -54,4 +62,4 @@ std::optional<Message> PayloadAssembler::complete_payload(Payload payload) {
   return Message{std::move(payload.rest.header), std::exchange(attachments_, {})};
 }
 
-}  // namespace neap::retry
+}  // namespace neap::repetition

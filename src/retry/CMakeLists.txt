@@ -1,1 +1,0 @@
-neap_add_layer(retry USES neap_audit)
