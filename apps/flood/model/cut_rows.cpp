@@ -45,6 +45,8 @@ void CutRows::load_input(const StepInput& input) const {
     std::memcpy(array, words, input.indexes.get_length() * sizeof(Word));
     words += input.indexes.get_length();
   });
+  std::ranges::fill(input.centre.wet_flags, UINT16_MAX);
+  input.centre.unmeasured_blocks = kAllBlocks;
 }
 
 }  // namespace flood

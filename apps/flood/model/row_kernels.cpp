@@ -2,7 +2,7 @@
 // select its AVX-512 copy for callers on every CPU.
 #include "model/row_kernels.h"
 
-#include "model/simd.h"
+#include "model/block_loops.h"
 
 #ifndef FLOOD_KERNELS
 #define FLOOD_KERNELS kDefaultKernels
@@ -13,9 +13,7 @@ namespace {
 
 using namespace simd;  // NOLINT(google-build-using-namespace)
 
-/// With AVX-512, square roots and divisions limit the speed. What relieves the divider there slows narrower vectors
-/// (journal/night-waiting.md).
-constexpr bool kIsLimitedByDivider = kLaneCount == 16;
+constexpr int kCacheLineBytes = 64;
 
 /// (kQuantaPerMetre / kGravityMPerS2)^(1/3), which saves a multiplication in the Froude number.
 constexpr float kRootScale = 94.927F;
@@ -51,7 +49,8 @@ Prediction predict_face(AxisCoefficients axis, Floats before, Floats after, Floa
                         Floats divergence_rise) {
   const Floats flow_depth = compute_flow_depth(before, after, rise);
   const Floats damping = estimate_geometric_mean(flow_depth, 4 * axis.squared_damping) * divergence_rise;
-  const Floats accelerated = (2 * discharge + damping) - 2 * axis.gravity * (rise + (after - before)) * flow_depth;
+  const Floats accelerated =
+      add_exact_product(discharge, 2, damping) - 2 * axis.gravity * (rise + (after - before)) * flow_depth;
   return {cast_bits<Integers>(flow_depth) > cast_bits<Integers>(kDry) ? accelerated : Floats{},
           max_positive(flow_depth, kDry)};
 }
@@ -68,19 +67,31 @@ Floats compute_allowance(const StepCoefficients& step, Floats depth, Floats west
   return min(0.25F * remainder, remainder);
 }
 
-/// Solves q * (1 + friction * |q| / h^(7/3)) = predicted for the vector q. The usual semi-implicit form, with the old
-/// |q|, oscillates in the thin sheets that rain makes on slopes.
-Floats apply_friction(Floats friction, Prediction face, Floats transverse_sum) {
+/// The terms of a correction that need no result of a square root.
+struct FrictionTerms {
+  Floats numerator;
+  Floats depth;
+  Floats friction;
+  Floats root;
+  Floats magnitude;
+  Floats root_of_root;
+};
+
+/// These two solve q * (1 + friction * |q| / h^(7/3)) = predicted for the vector q. The usual semi-implicit form, with
+/// the old |q|, oscillates in the thin sheets that rain makes on slopes.
+FrictionTerms start_friction(Floats friction, Prediction face, Floats transverse_sum) {
   const auto [predicted, depth] = face;
-  if (kIsLimitedByDivider && !is_any_set(predicted != 0)) {
-    return predicted;
-  }
-  const Floats transverse = 0.25F * transverse_sum;
   const Floats root = compute_inverse_cube_root(depth);
-  const Floats scaled_magnitude = root * sqrt(predicted * predicted + transverse * transverse);
-  const Floats friction_divisor = depth + sqrt(depth * depth + friction * scaled_magnitude);
-  const Floats froude_divisor = scaled_magnitude * sqrt(root);
-  return predicted * depth / max_positive(friction_divisor, froude_divisor);
+  // The product is inexact only if it is subnormal. Such a magnitude is too small to change either divisor.
+  const Floats squared_magnitude = add_exact_product(transverse_sum * transverse_sum, 1.0F / 16, predicted * predicted);
+  return {predicted * depth, depth, friction, root, sqrt(squared_magnitude), sqrt(root)};
+}
+
+Floats finish_friction(const FrictionTerms& terms) {
+  const Floats scaled_magnitude = terms.root * terms.magnitude;
+  const Floats friction_divisor = terms.depth + sqrt(terms.depth * terms.depth + terms.friction * scaled_magnitude);
+  const Floats froude_divisor = scaled_magnitude * terms.root_of_root;
+  return terms.numerator / max_positive(friction_divisor, froude_divisor);
 }
 
 Floats limit_discharge(float transfer, Floats corrected, Floats previous, Floats allowance_before,
@@ -109,24 +120,54 @@ void prefetch_bytes(const char*& address) {
   address += kLaneCount;
 }
 
-void measure_cells(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns) {
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
-    const Floats west = load(row.discharge_x + i);
-    const Floats east = load(row.discharge_x + i + 1);
-    const Floats north = load(row.discharge_y + i);
-    const Floats south_face = load(south.discharge_y + i);
-    store(row.allowance + i, compute_allowance(step, load_depths(row.depth + i), west, east, north, south_face));
-    store(row.divergence + i, (east - west) * step.x.transfer + (south_face - north) * step.y.transfer);
+/// A face that was wet in the previous step takes one more, which clears its discharge and its prediction.
+void select_face_blocks(const RowBuffer& north, RowBuffer& centre) {
+  const BlockSet wet_blocks = find_flagged_blocks(centre.wet_flags);
+  centre.x_face_blocks = wet_blocks | centre.wet_blocks | centre.feature_blocks;
+  centre.y_face_blocks = centre.x_face_blocks | north.x_face_blocks;
+  centre.wet_blocks = wet_blocks;
+}
+
+struct CellDischarges {
+  Floats west;
+  Floats east;
+  Floats north;
+  Floats south;
+};
+
+CellDischarges load_discharges(const RowBuffer& row, const RowBuffer& south, ptrdiff_t i) {
+  return {load(row.discharge_x + i), load(row.discharge_x + i + 1), load(row.discharge_y + i),
+          load(south.discharge_y + i)};
+}
+
+void store_measurements(const StepCoefficients& step, RowBuffer& row, ptrdiff_t i, Floats depth,
+                        const CellDischarges& discharges) {
+  const auto [west, east, north, south] = discharges;
+  store(row.allowance + i, compute_allowance(step, depth, west, east, north, south));
+  store(row.divergence + i, (east - west) * step.x.transfer + (south - north) * step.y.transfer);
+}
+
+void measure_cells(StepCoefficients step, RowBuffer& whole_row, const RowBuffer& whole_south, BlockSet blocks) {
+  while (blocks != 0) {
+    const ptrdiff_t block = take_block(blocks);
+    RowBuffer& row = shift_row(whole_row, block);
+    const RowBuffer& south = shift_row(whole_south, block);
+    visit_vectors([&](ptrdiff_t i) {
+      store_measurements(step, row, i, load_depths(row.depth + i), load_discharges(row, south, i));
+    });
   }
 }
 
-void predict_x_faces(StepCoefficients step, RowBuffer& row, Interval columns) {
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
-    const Prediction face =
-        predict_face(step.x, load_depths(row.depth + i - 1), load_depths(row.depth + i), load(row.bed_rise_x + i),
-                     load(row.discharge_x + i), load(row.divergence + i) - load(row.divergence + i - 1));
-    store(row.predicted_x + i, face.discharge);
-    store(row.flow_depth_x + i, face.flow_depth);
+void predict_x_faces(StepCoefficients step, RowBuffer& whole_row, BlockSet blocks) {
+  while (blocks != 0) {
+    RowBuffer& row = shift_row(whole_row, take_block(blocks));
+    visit_vectors([&](ptrdiff_t i) {
+      const Prediction face =
+          predict_face(step.x, load_depths(row.depth + i - 1), load_depths(row.depth + i), load(row.bed_rise_x + i),
+                       load(row.discharge_x + i), load(row.divergence + i) - load(row.divergence + i - 1));
+      store(row.predicted_x + i, face.discharge);
+      store(row.flow_depth_x + i, face.flow_depth);
+    });
   }
 }
 
@@ -146,84 +187,82 @@ void visit_outlets(const RowStep& rows, Axis axis, const auto& visit_index) {
   }
 }
 
-template <bool kHasRoughness>
-void advance_y_faces(StepCoefficients step, RowStep rows, const char*& prefetch_address) {
-  const RowBuffer& north = *rows.north;
-  RowBuffer& row = *rows.centre;
-  for (ptrdiff_t i = rows.centre_columns.begin; i < rows.centre_columns.end; i += kLaneCount) {
+void advance_y_faces(StepCoefficients step, const RowStep& rows, BlockSet blocks, const char*& prefetch_address) {
+  const auto start_faces = [&](const RowBuffer& north, RowBuffer& row, ptrdiff_t i) {
     prefetch_bytes(prefetch_address);
-    const Floats previous = load(row.discharge_y + i);
     const Prediction face =
         predict_face(step.y, load_depths(north.depth + i), load_depths(row.depth + i), load(row.bed_rise_y + i),
-                     previous, load(row.divergence + i) - load(north.divergence + i));
+                     load(row.discharge_y + i), load(row.divergence + i) - load(north.divergence + i));
     const Floats transverse_sum = (load(north.predicted_x + i) + load(north.predicted_x + i + 1)) +
                                   (load(row.predicted_x + i) + load(row.predicted_x + i + 1));
-    const Floats friction = get_friction<kHasRoughness>(step, north, i, row, i);
     store(row.predicted_y + i, face.discharge);
-    store(row.discharge_y + i, limit_discharge(step.y.transfer, apply_friction(friction, face, transverse_sum),
-                                               previous, load(north.allowance + i), load(row.allowance + i)));
-  }
+    return start_friction(load(row.friction_y + i), face, transverse_sum);
+  };
+  const auto finish_faces = [&](const RowBuffer& north, RowBuffer& row, ptrdiff_t i, const FrictionTerms& terms) {
+    store(row.discharge_y + i, limit_discharge(step.y.transfer, finish_friction(terms), load(row.discharge_y + i),
+                                               load(north.allowance + i), load(row.allowance + i)));
+  };
+  run_pipeline(blocks, *rows.north, *rows.centre, start_faces, finish_faces);
 }
 
-template <bool kHasRoughness>
-void correct_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns,
-                     const char*& prefetch_address) {
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
+void correct_x_faces(StepCoefficients step, const RowStep& rows, BlockSet blocks, const char*& prefetch_address) {
+  const auto start_faces = [&](const RowBuffer& row, const RowBuffer& south, ptrdiff_t i) {
     prefetch_bytes(prefetch_address);
-    const Prediction face{load(row.predicted_x + i), load(row.flow_depth_x + i)};
     const Floats transverse_sum = (load(row.predicted_y + i - 1) + load(south.predicted_y + i - 1)) +
                                   (load(row.predicted_y + i) + load(south.predicted_y + i));
-    const Floats friction = get_friction<kHasRoughness>(step, row, i - 1, row, i);
-    store(row.discharge_x + i,
-          limit_discharge(step.x.transfer, apply_friction(friction, face, transverse_sum), load(row.discharge_x + i),
-                          load(row.allowance + i - 1), load(row.allowance + i)));
+    return start_friction(load(row.friction_x + i), {load(row.predicted_x + i), load(row.flow_depth_x + i)},
+                          transverse_sum);
+  };
+  const auto finish_faces = [&](RowBuffer& row, const RowBuffer& /*south*/, ptrdiff_t i, const FrictionTerms& terms) {
+    store(row.discharge_x + i, limit_discharge(step.x.transfer, finish_friction(terms), load(row.discharge_x + i),
+                                               load(row.allowance + i - 1), load(row.allowance + i)));
+  };
+  run_pipeline(blocks, *rows.north, *rows.centre, start_faces, finish_faces);
+}
+
+Words compute_transfer(AxisCoefficients axis, Floats discharge) {
+  return cast_bits<Words>(truncate(discharge * axis.partial_transfer));
+}
+
+/// Updates the north row's depths, and measures its cells for the next step.
+void update_cells(StepCoefficients step, RowStep rows, BlockSet blocks) {
+  while (blocks != 0) {
+    const ptrdiff_t block = take_block(blocks);
+    RowBuffer& row = shift_row(*rows.north, block);
+    const RowBuffer& south = shift_row(*rows.centre, block);
+    rows.north->wet_flags[block] = flag_cells(kDryDepth, [&](ptrdiff_t i) {
+      const CellDischarges discharges = load_discharges(row, south, i);
+      // The sum of floor((rain + step) / step_count) over a round's steps is exactly `rain`.
+      const auto rain = load<Integers>(row.rain + i);
+      Words depth = load<Words>(row.depth + i) + cast_bits<Words>((rain + rows.step) >> step.step_count_log2);
+      depth += compute_transfer(step.x, discharges.west) - compute_transfer(step.x, discharges.east);
+      depth += compute_transfer(step.y, discharges.north) - compute_transfer(step.y, discharges.south);
+      depth = rain == kNoCell ? Words{} : depth;
+      store(row.depth + i, depth);
+      store(row.peak_depth + i, max(load<Words>(row.peak_depth + i), depth));
+      store_measurements(step, row, i, to_floats(cast_bits<Integers>(depth)), discharges);
+      return cast_bits<Integers>(depth);
+    });
   }
 }
 
-Words compute_transfer(AxisCoefficients axis, const float* discharge) {
-  return cast_bits<Words>(truncate(load(discharge) * axis.partial_transfer));
-}
-
-void update_depths(StepCoefficients step, int step_index, RowBuffer& row, const RowBuffer& south, Interval columns) {
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
-    // The sum of floor((rain + step_index) / step_count) over a round's steps is exactly `rain`.
-    const auto rain = load<Integers>(row.rain + i);
-    Words depth = load<Words>(row.depth + i) + cast_bits<Words>((rain + step_index) >> step.step_count_log2);
-    depth += compute_transfer(step.x, row.discharge_x + i) - compute_transfer(step.x, row.discharge_x + i + 1);
-    depth += compute_transfer(step.y, row.discharge_y + i) - compute_transfer(step.y, south.discharge_y + i);
-    depth = rain == kNoCell ? Words{} : depth;
-    store(row.depth + i, depth);
-    store(row.peak_depth + i, max(load<Words>(row.peak_depth + i), depth));
-  }
-}
-
-/// Corrects the north row's x faces, and updates its depths `kLag` columns behind them.
-template <bool kHasRoughness>
-void complete_north_row(StepCoefficients step, RowStep rows, const char*& prefetch_address) {
-  // The update runs while the faces wait for the divider. A lag of a whole row gives two separate loops.
-  constexpr int kLag = kIsLimitedByDivider ? 4 * kBlockWidth : kRowCapacity;
-  RowBuffer& north = *rows.north;
-  int begin = rows.north_columns.begin;
-  const int end = rows.north_columns.end;
-  correct_x_faces<kHasRoughness>(step, north, *rows.centre, {begin, min(begin + kLag, end)}, prefetch_address);
-  for (; begin + kLag < end; begin += kLaneCount) {
-    correct_x_faces<kHasRoughness>(step, north, *rows.centre, {begin + kLag, begin + kLag + kLaneCount},
-                                   prefetch_address);
-    update_depths(step, rows.step, north, *rows.centre, {begin, begin + kLaneCount});
-  }
-  update_depths(step, rows.step, north, *rows.centre, {begin, end});
-}
-
-template <bool kHasRoughness>
 [[gnu::flatten]] void advance_rows(const StepCoefficients& step, const RowStep& rows) {
+  RowBuffer& north = *rows.north;
+  RowBuffer& centre = *rows.centre;
   const auto* prefetch_address = static_cast<const char*>(rows.prefetch_address);
-  measure_cells(step, *rows.centre, *rows.south, rows.centre_columns);
+  const char* prefetch_end =
+      prefetch_address + ptrdiff_t{2} * max(rows.centre_columns.end - rows.centre_columns.begin, 0);
+  const BlockSet centre_blocks = get_blocks(rows.centre_columns);
+  const BlockSet north_blocks = get_blocks(rows.north_columns);
+  select_face_blocks(north, centre);
+  measure_cells(step, centre, *rows.south, centre_blocks & (centre.unmeasured_blocks | centre.feature_blocks));
+  centre.unmeasured_blocks = 0;
   // A boundary balances the divergence of its cells, so damping it would resist a steady flow.
   for (size_t i = 0; i < rows.features->boundary_cell_count; ++i) {
-    rows.centre->divergence[rows.features->boundary_cells[i].cell.column - rows.features->first_column] = 0;
+    centre.divergence[rows.features->boundary_cells[i].cell.column - rows.features->first_column] = 0;
   }
-  predict_x_faces(step, *rows.centre, rows.centre_columns);
-  visit_outlets(rows, Axis::kX, [&](int index) { predict_x_outlet(step, *rows.centre, index); });
+  predict_x_faces(step, centre, centre_blocks & centre.x_face_blocks);
+  visit_outlets(rows, Axis::kX, [&](int index) { predict_x_outlet(step, centre, index); });
   // While its y face advances, an outside cell is a copy of the cell in the domain.
   const auto get_outside_row = [&](int index) {
     return rows.centre->rain[index] == kNoCell ? rows.centre : rows.north;
@@ -234,9 +273,13 @@ template <bool kHasRoughness>
     outside->depth[index] = inside->depth[index];
     outside->divergence[index] = inside->divergence[index];
   });
-  advance_y_faces<kHasRoughness>(step, rows, prefetch_address);
+  advance_y_faces(step, rows, centre_blocks & centre.y_face_blocks, prefetch_address);
   visit_outlets(rows, Axis::kY, [&](int index) { get_outside_row(index)->depth[index] = 0; });
-  complete_north_row<kHasRoughness>(step, rows, prefetch_address);
+  correct_x_faces(step, rows, north_blocks & north.x_face_blocks, prefetch_address);
+  for (; prefetch_address < prefetch_end; prefetch_address += kCacheLineBytes) {
+    __builtin_prefetch(prefetch_address, 0, 2);
+  }
+  update_cells(step, rows, north_blocks & (north.y_face_blocks | centre.y_face_blocks | north.rain_blocks));
 }
 
 /// The discharges are limited again, because losses, stages and walls may have changed since the start of the step.
@@ -255,30 +298,51 @@ void resume_rows(const StepCoefficients& whole_step, const RowStep& rows) {
           limit_discharge(transfer, cast_bits<Integers>(flow_depth) > 0 ? previous : Floats{}, previous,
                           load(before.allowance + index_before), load(after.allowance + index)));
   };
-  measure_cells(step, centre, *rows.south, rows.centre_columns);
+  select_face_blocks(north, centre);
+  measure_cells(step, centre, *rows.south, get_blocks(rows.centre_columns));
   for (ptrdiff_t i = rows.centre_columns.begin; i < rows.centre_columns.end; i += kLaneCount) {
     limit_faces(step.y.transfer, north, i, centre, i, centre.bed_rise_y, centre.discharge_y);
   }
   for (ptrdiff_t i = rows.north_columns.begin; i < rows.north_columns.end; i += kLaneCount) {
     limit_faces(step.x.transfer, north, i - 1, north, i, north.bed_rise_x, north.discharge_x);
   }
-  update_depths(step, rows.step, north, centre, rows.north_columns);
+  update_cells(step, rows, get_blocks(rows.north_columns));
+  north.unmeasured_blocks = kAllBlocks;  // The next step has other coefficients.
 }
 
 void prepare_row(RowBuffer& row, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
                  float peak_rain, float rounding_offset) {
   static_assert(kOutsideBed == -kWallBed);
   constexpr auto kScale = static_cast<float>(kQuantaPerMetre);
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount, bed_m += kLaneCount) {
-    const Floats level_m = load(bed_m);
-    store(row.bed_rise_x + i, (level_m - load(bed_m - 1)) * kScale);
-    store(row.bed_rise_y + i, (level_m - load(bed_m - bed_stride)) * kScale);
-    const Integers rain =
-        (truncate(load(rain_weights + i) * (256 * peak_rain)) + static_cast<int32_t>(256 * rounding_offset)) >> 8;
-    store(row.rain + i, max_positive(level_m, -level_m) == kWallBed ? Integers{} + kNoCell : rain);
-    store(rain_weights + i, Floats{});
-    store(row.peak_depth + i, Words{});
+  __builtin_memset(row.wet_flags, 0, sizeof(row.wet_flags));
+  BlockSet rain_blocks = 0;
+  for (ptrdiff_t block = columns.begin / kBlockWidth; block < columns.end / kBlockWidth; ++block) {
+    const ptrdiff_t offset = (block - 1) * kBlockWidth;
+    const uint16_t rain_flags = flag_cells(0, [&](ptrdiff_t index) {
+      const ptrdiff_t i = offset + index;
+      const float* levels_m = bed_m + (i - columns.begin);
+      const Floats level_m = load(levels_m);
+      store(row.bed_rise_x + i, (level_m - load(levels_m - 1)) * kScale);
+      store(row.bed_rise_y + i, (level_m - load(levels_m - bed_stride)) * kScale);
+      const Integers rain =
+          (truncate(load(rain_weights + i) * (256 * peak_rain)) + static_cast<int32_t>(256 * rounding_offset)) >> 8;
+      store(row.rain + i, max_positive(level_m, -level_m) == kWallBed ? Integers{} + kNoCell : rain);
+      store(rain_weights + i, Floats{});
+      store(row.peak_depth + i, Words{});
+      return rain;
+    });
+    rain_blocks |= static_cast<BlockSet>(rain_flags != 0) << block;
+    row.wet_flags[block] = flag_cells(kDryDepth, [&](ptrdiff_t index) {
+      const ptrdiff_t i = offset + index;
+      store(row.predicted_x + i, Floats{});
+      store(row.predicted_y + i, Floats{});
+      const Integers discharge_bits = load<Integers>(row.discharge_x + i) | load<Integers>(row.discharge_y + i);
+      return discharge_bits != 0 ? Integers{} + INT32_MAX : load<Integers>(row.depth + i);
+    });
   }
+  row.rain_blocks = rain_blocks;
+  row.feature_blocks = row.wet_blocks = 0;
+  row.unmeasured_blocks = kAllBlocks;
 }
 
 /// A bank that is oblique to the grid is a staircase. A face has the depth of its shallower cell, so half of each
@@ -298,6 +362,15 @@ void set_bank_factors(const RowBuffer& north, RowBuffer& row, const RowBuffer& s
     const Floats obstructed = max_positive(depth - max_positive(max_positive(open_x, open_y), kDry));
     const Floats inverse_gain = depth / (depth + (5.0F / 12) * obstructed);
     store(row.bank_factor + i, inverse_gain * inverse_gain);
+  }
+}
+
+template <bool kHasRoughness>
+void set_frictions(const StepCoefficients& coefficients, const RowBuffer& north, RowBuffer& row, Interval columns) {
+  const StepCoefficients step = coefficients;
+  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
+    store(row.friction_x + i, get_friction<kHasRoughness>(step, row, i - 1, row, i));
+    store(row.friction_y + i, get_friction<kHasRoughness>(step, north, i, row, i));
   }
 }
 
@@ -383,7 +456,8 @@ Interval trim_dry_blocks(const RowBuffer& row, Interval columns) {
 
 }  // namespace
 
-const RowKernels FLOOD_KERNELS = {advance_rows<false>, advance_rows<true>, resume_rows, prepare_row, set_bank_factors,
-                                  add_storm,           sum_rain,           load_flow,   store_cells, trim_dry_blocks};
+const RowKernels FLOOD_KERNELS = {advance_rows,        resume_rows, prepare_row, set_bank_factors, set_frictions<false>,
+                                  set_frictions<true>, add_storm,   sum_rain,    load_flow,        store_cells,
+                                  trim_dry_blocks};
 
 }  // namespace flood

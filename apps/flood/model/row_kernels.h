@@ -9,6 +9,10 @@
 // A step of a cell and its four faces depends only on the eight adjacent cells and their faces. The bank factors,
 // which a round sets once, depend on one cell more.
 //
+// Water crosses only the faces of a *wet* cell, which is deeper than kDryDepth. So a step computes the faces near the
+// cells that are wet before it or before the previous step, and updates the cells beside those faces and under rain.
+// Every other block already holds what the step would give it: no discharge, no prediction, and its measurements.
+//
 // Lengths in the vertical are in quanta (units.h), and discharges in quanta * m/s. The loops use only operations that
 // IEEE 754 rounds exactly, so every instruction set gives the same bits.
 #pragma once
@@ -24,9 +28,13 @@ namespace flood {
 
 /// Every interval of columns that a kernel receives consists of whole blocks, so that it needs no scalar remainder.
 inline constexpr int kBlockWidth = 16;
-/// The widest strip with its halos, and a block on each side. An odd number of blocks spreads the arrays of a RowBuffer
-/// over the cache's sets.
-inline constexpr int kRowCapacity = 63 * kBlockWidth;
+/// The stride of the arrays of a RowBuffer. It is five blocks more than a page, which spreads them over the cache's
+/// sets. At one block from a page, a load from the next block of one array would wait for a store to another.
+inline constexpr int kRowCapacity = 69 * kBlockWidth;
+/// Bit N stands for block N of a RowBuffer.
+using BlockSet = uint64_t;
+inline constexpr int kBlockSetSize = 64;
+inline constexpr BlockSet kAllBlocks = ~BlockSet{};
 /// The `rain` of a cell that is not in the domain. Its depth stays 0.
 inline constexpr int32_t kNoCell = -1;
 /// After each round, this many low bits of a discharge are 0, which shortens states and halos. The rounding error is
@@ -73,8 +81,19 @@ struct alignas(kBlockWidth * sizeof(float)) RowBuffer {
   float allowance[kRowCapacity];   ///< By how much each outward transfer may exceed that of the previous step.
   float divergence[kRowCapacity];  ///< The depth that the discharges of the previous step removed.
 
+  float friction_x[kRowCapacity];  ///< The coefficient of the face in this round.
+  float friction_y[kRowCapacity];
   float bank_factor[kRowCapacity];  ///< Multiplies the friction of the cell's four faces in this round.
   float roughness[kRowCapacity];    ///< Multiplies Manning's n. It is 0 outside the domain.
+
+  /// For each block, a bit for each wet cell. Before the first step, a cell with a discharge counts as wet.
+  uint16_t wet_flags[kBlockSetSize];
+  BlockSet rain_blocks;
+  BlockSet feature_blocks;     ///< Those near outlets and boundaries, which no step skips.
+  BlockSet wet_blocks;         ///< Those within one column of a cell that was wet before the latest step.
+  BlockSet x_face_blocks;      ///< Those whose x faces the latest step computes.
+  BlockSet y_face_blocks;      ///< The same for the y faces.
+  BlockSet unmeasured_blocks;  ///< Those whose flow has changed since the latest update, which also measures.
 };
 // NOLINTEND(modernize-avoid-c-arrays)
 
@@ -115,17 +134,20 @@ struct PeakSummary {
 struct RowKernels {
   /// Predicts the centre row and corrects its y faces, then corrects the north row's x faces and updates its depths.
   void (*advance_rows)(const StepCoefficients&, const RowStep&);
-  void (*advance_rows_with_roughness)(const StepCoefficients&, const RowStep&);
   /// The same for the rest of a step whose discharges are known.
   void (*resume_rows)(const StepCoefficients&, const RowStep&);
 
-  /// Sets the bed rises and clears the peak depths. `bed_m` is that of the first column, in rows of `bed_stride`. The
-  /// rain of domain cells is `peak_rain` times `rain_weights`, which has the buffer's indexes and is reset to 0.
+  /// Prepares the first step of a row that has its flow. `bed_m` is that of the first column, in rows of `bed_stride`.
+  /// The rain of domain cells is `peak_rain` times `rain_weights`, which has the buffer's indexes and is reset to 0.
   void (*prepare_row)(RowBuffer&, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
                       float peak_rain, float rounding_offset);
   /// Sets the bank factors of `row` from the depths of the three rows. `bed_m` is as for prepare_row.
   void (*set_bank_factors)(const RowBuffer& north, RowBuffer& row, const RowBuffer& south, Interval columns,
                            const float* bed_m, ptrdiff_t bed_stride);
+  /// Sets the frictions of `row` from the bank factors of the two rows.
+  void (*set_frictions)(const StepCoefficients&, const RowBuffer& north, RowBuffer& row, Interval columns);
+  void (*set_frictions_with_roughness)(const StepCoefficients&, const RowBuffer& north, RowBuffer& row,
+                                       Interval columns);
   /// Raises `weights` to a storm's profile. In storm radii, column c is `c * scale - centre` from the storm in x, and
   /// the row is `distance_y` from it.
   void (*add_storm)(int first_column, float scale, float centre, float distance_y, float* weights, int count);

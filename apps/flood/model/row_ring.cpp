@@ -13,7 +13,7 @@ namespace {
 constexpr size_t get_buffer_count(int step_count) { return step_count + 2; }
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
-constexpr size_t kStorageBytes = 2 * kHugePageBytes;
+constexpr size_t kStorageBytes = 3 * kHugePageBytes;
 static_assert(get_buffer_count(kMaxStepsPerRound) * sizeof(RowBuffer) <= kStorageBytes);
 
 }  // namespace

@@ -86,13 +86,26 @@ static inline Words extend(HalfWords values) {
 #endif
 }
 
-static inline bool is_any_set(Integers flags) {
+/// Returns a bit for each lane in which `first` is greater than `second`.
+static inline unsigned find_greater_lanes(Integers first, Integers second) {
 #if defined(__AVX512F__)
-  return _mm512_movepi32_mask(cast_bits<__m512i>(flags)) != 0;
+  return _mm512_cmpgt_epi32_mask(cast_bits<__m512i>(first), cast_bits<__m512i>(second));
 #elif defined(__AVX2__)
-  return _mm256_movemask_ps(cast_bits<Floats>(flags)) != 0;
+  return _mm256_movemask_ps(cast_bits<Floats>(first > second));
 #else
-  return _mm_movemask_ps(cast_bits<Floats>(flags)) != 0;
+  return _mm_movemask_ps(cast_bits<Floats>(first > second));
+#endif
+}
+
+static inline bool is_any_set(Integers flags) { return find_greater_lanes(Integers{}, flags) != 0; }
+
+/// Returns `values * factor + term`. `factor` is a power of two, so a fused operation rounds like the two separate
+/// ones.
+static inline Floats add_exact_product(Floats values, float factor, Floats term) {
+#if defined(__AVX512F__)
+  return _mm512_fmadd_ps(values, Floats{} + factor, term);
+#else
+  return values * factor + term;
 #endif
 }
 

@@ -114,16 +114,27 @@ void StripPass::subtract_losses_from_rain(int row) {
 void StripPass::subtract_losses_from_depths(int step, int row, Interval columns) {
   const bool is_unequal = round_.plan.has_unequal_steps();
   const int32_t* __restrict remaining = is_unequal ? step_losses_.data() : get_remaining_losses(columns.begin, row);
-  Depth* __restrict depths = &get_row(row).buffer->depth[get_index(columns.begin)];
+  RowBuffer& buffer = *get_row(row).buffer;
+  Depth* __restrict depths = &buffer.depth[get_index(columns.begin)];
   const Interval counted = is_counted(step, row) ? get_row(row).strip_changed_columns : Interval{};
   const float start = is_unequal ? 0 : time_fractions_[step];
   const float end = is_unequal ? 1 : time_fractions_[step + 1];
   uint32_t volume = 0;
-  for (int index = 0; index < columns.get_length(); ++index) {
-    const Depth loss = std::min(std::max(static_cast<int32_t>(depths[index] - kDryDepth), 0),
-                                compute_share(remaining[index], start, end));
-    depths[index] -= loss;
-    volume += counted.contains(columns.begin + index) ? loss : 0;
+  for (int offset = 0; offset < columns.get_length(); offset += kBlockWidth) {
+    const int block = get_index(columns.begin + offset) / kBlockWidth;
+    if (buffer.wet_flags[block] == 0) {
+      continue;
+    }
+    uint32_t block_volume = 0;
+#pragma GCC unroll 1  // A fully unrolled loop is not vectorized.
+    for (int index = offset; index < offset + kBlockWidth; ++index) {
+      const Depth loss = std::min(std::max(static_cast<int32_t>(depths[index] - kDryDepth), 0),
+                                  compute_share(remaining[index], start, end));
+      depths[index] -= loss;
+      block_volume += loss;
+    }
+    volume += counted.contains(columns.begin + offset) ? block_volume : 0;
+    buffer.unmeasured_blocks |= BlockSet{1} << block;
   }
   result_.report.loss_volume += volume;
 }
@@ -223,6 +234,13 @@ void StripPass::load_terrain(int row) {
   entry.boundary_cells = select_features(input.boundary_cells, columns, row);
   entry.features = {first_column_, entry.boundary_cells.data(), entry.boundary_cells.size(), entry.outlets.data(),
                     entry.outlets.size()};
+  for (const Outlet& outlet : entry.outlets) {
+    buffer.feature_blocks |= BlockSet{1} << get_index(outlet.cell.column) / kBlockWidth;
+  }
+  // A boundary wets its cell after the kernel has set the flags, so the blocks on both sides are included.
+  for (const BoundaryCell& boundary : entry.boundary_cells) {
+    buffer.feature_blocks |= BlockSet{0b111} << (get_index(boundary.cell.column) / kBlockWidth - 1);
+  }
   if (!entry.strip_changed_columns.is_empty()) {
     // The terms of the other probes are 0: their cells are dry, and their peak depths do not rise.
     entry.probes = select_features(input.probes, entry.strip_changed_columns, row);
@@ -254,6 +272,9 @@ void StripPass::set_bank_factors(int row) {
     }
   }
   buffer.bank_factor[get_index(columns.begin - 1)] = 1;  // Beyond the west edge.
+  const RowKernels& kernels = round_.kernels;
+  auto* set_frictions = round_.input.roughness.empty() ? kernels.set_frictions : kernels.set_frictions_with_roughness;
+  set_frictions(coefficients_[0], north, buffer, get_indexes(columns));
   // No bank hides a part of an outlet, so its slope cancels the factor of its friction.
   for (const Outlet& outlet : get_row(row).outlets) {
     const bool is_above_stage = outlet.closure.stage_flags != 0 && !is_closed_by_stage(round_.plan, outlet);

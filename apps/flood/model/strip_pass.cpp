@@ -191,7 +191,7 @@ void StripPass::exchange_cut_rows(int step, int row) {
     save_boundary_peaks(north);
   }
   const RowKernels& kernels = round_.kernels;
-  auto* advance = round_.input.roughness.empty() ? kernels.advance_rows : kernels.advance_rows_with_roughness;
+  auto* advance = kernels.advance_rows;
   if (round_.plan.has_unequal_steps() && !north_columns.is_empty()) [[unlikely]] {
     set_step_rain(step, row - 1, north_columns);
   }

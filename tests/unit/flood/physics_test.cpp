@@ -246,6 +246,30 @@ TEST(PhysicsTest, InstructionSetsGiveTheSameBits) {
   }
 }
 
+TEST(PhysicsTest, SkippingDryBlocksChangesNoBit) {
+  RowKernels unskipping_kernels = kDefaultKernels;
+  unskipping_kernels.advance_rows = [](const StepCoefficients& step, const RowStep& rows) {
+    std::ranges::fill(rows.centre->wet_flags, UINT16_MAX);
+    rows.centre->unmeasured_blocks = rows.north->y_face_blocks = kAllBlocks;
+    kDefaultKernels.advance_rows(step, rows);
+  };
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    // Streams run from small storms over dry slopes in every direction, and dry up again.
+    const auto get_elevation_m = [&](int column, int row) {
+      return std::sin(column / (5.0 + static_cast<double>(seed))) + std::sin(row / 7.0) - 0.01 * column;
+    };
+    Scenario scenario = make_scenario({150, 60, 2, 3}, get_elevation_m, 300, 600);
+    scenario.forecast.seed = seed;
+    scenario.forecast.storms = {.count = 2, .radius_m = 20, .speed_m_per_s = 0.5};
+    if (seed % 2 != 0) {
+      scenario.features.loss_rates.assign(scenario.terrain.bed_m.size(), 30 / 3.6e6 * kQuantaPerMetre);
+    }
+    const MemberRun expected = run_control(scenario, unskipping_kernels);
+    const MemberRun run = run_control(scenario);
+    EXPECT_TRUE(run.totals == expected.totals && run.peak_depths == expected.peak_depths) << seed;
+  }
+}
+
 TEST(PhysicsTest, StormHasItsAnalyticVolumeAndDryAreasAreSkipped) {
   Scenario scenario = make_scenario(
       {500, 500, 10, 10}, [](int, int) { return 0; }, 60, 600);
