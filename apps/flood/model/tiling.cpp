@@ -21,8 +21,10 @@ constexpr double kMinLoneTileCellCount = 400 * 400;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
 /// A verified batch gets tall tiles if its two runs have this many times the ordinary tiles that occupy the pool. With
-/// fewer, a task would take most of a round, and large members would lag (journal/night-waiting.md).
+/// fewer, a task would take most of a round (journal/night-waiting.md).
 constexpr double kMinTallTileSurplus = 1.5;
+/// A member with more ordinary tiles is likely to span sites. It waits for tokens in each round, and keeps short tasks.
+constexpr double kMaxTallMemberTileCount = 32;
 constexpr double kTallTileHeightFactor = 2;
 
 int divide_up(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
@@ -124,6 +126,7 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   const int width = align_to_blocks({0, divide_evenly(model_box.columns.end, side, max_width)}).end;
   // Wider tiles would have two narrow strips, and repeat more work.
   if (has_one_strip && options.tile_size == 0 && options.verified_batch_cell_count > 0 && options.count_pool_tiles &&
+      static_cast<double>(model_box.get_cell_count()) < kMaxTallMemberTileCount * tile_cell_count &&
       2 * options.verified_batch_cell_count * forecast.member_count / tile_cell_count >=
           kMinTallTileSurplus * options.count_pool_tiles()) {
     tile_cell_count *= kTallTileHeightFactor;

@@ -116,7 +116,7 @@ TEST(TilingTest, TilesAreSmallOnlyIfThePoolWouldHaveTooFew) {
 }
 
 TEST(TilingTest, AVerifiedBatchHasTallTilesOnlyIfThePoolKeepsEnough) {
-  const Forecast forecast{.grid = {4800, 4800}, .member_count = 8};
+  Forecast forecast{.grid = {3000, 3000}, .member_count = 8};
   const auto make_batch_tiling = [&](double batch_cell_count, size_t site_count) {
     const std::vector<neap::SiteStatus> sites(site_count, {.worker_count = 4});
     return make_tiling(forecast, {.is_in_batch = true,
@@ -128,6 +128,8 @@ TEST(TilingTest, AVerifiedBatchHasTallTilesOnlyIfThePoolKeepsEnough) {
   EXPECT_EQ(tall.tile_width, ordinary.tile_width);
   EXPECT_NEAR(tall.tile_height, 2 * ordinary.tile_height, ordinary.tile_height / 2.0);
   EXPECT_EQ(make_batch_tiling(100e6, 420).tile_height, ordinary.tile_height);
+  forecast.grid = {4800, 4800};
+  EXPECT_EQ(make_batch_tiling(100e6, 20).tile_height, make_batch_tiling(0, 20).tile_height) << "a large member";
 }
 
 TEST(TilingTest, DoesNotAskForThePoolIfTheTilingIsIndependentOfIt) {
