@@ -257,7 +257,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [large-bit-field-type-keeps-padding](bugs/large-bit-field-type-keeps-padding.md) | Fixed |
 | Later | [large-pool-delays-program-end](bugs/large-pool-delays-program-end.md) | Fixed |
 | Later | [large-result-fails-retried-task](bugs/large-result-fails-retried-task.md) | Fixed |
-| Later | [large-shard-copy-delays-checkpoints](bugs/large-shard-copy-delays-checkpoints.md) | Open: repairs go first on links of 16 Mbit/s or less |
+| Later | [large-shard-copy-delays-checkpoints](bugs/large-shard-copy-delays-checkpoints.md) | Fixed down to 8 Mbit/s: short queues, a share for checkpoints, and small blocks travel with the tokens |
 | Later | [late-dispute-refuses-output](bugs/late-dispute-refuses-output.md) | Open: not attempted |
 | Later | [late-site-hides-subtree](bugs/late-site-hides-subtree.md) | Fixed |
 | Later | [late-verdict-refuses-recomputed-output](bugs/late-verdict-refuses-recomputed-output.md) | Fixed |

@@ -18,11 +18,16 @@ With shards of 200 MiB on links of 40 Mbit/s, the last checkpoint of a small pro
 
 **What failed.** With a pause of 5 s, `Drain.AStallAfterACrashDoesNotGrowWithTheBytesHeld` stalled for 8.25 s, against a limit of 3.
 
-**What remains.** At 16 Mbit/s and less, the background queue of a link holds many seconds of data. A checkpoint needs several round trips through it, and
-its cut waits for moving items in it: in one trace, the cut took 35 s and the upload 70 s. Putting checkpoints ahead of repairs was rejected, since
-it prolongs the time in which one more crash loses a shard.
+**On slower links.** At 16 Mbit/s and less, the background queue of a link held many seconds of data, and a checkpoint needs several round trips
+through it. The [transfer scheduler](../transfer-scheduler.md) replaced the pauses. It keeps that queue short and gives checkpoints one message a second,
+which left ages of 60 and 94 s at 8 Mbit/s. Roots, manifests and other blocks of up to 32 KiB now travel with the tokens.
 
-**Status.** Open.
+| Link, **simulated**, five seeds | Greatest age |
+|---|---|
+| 16 Mbit/s | 35 to 40 s |
+| 8 Mbit/s | 42 to 49 s |
+| 4 Mbit/s | 79 to 98 s |
 
-**Tests.** `LossBound.HoldsWhileLargeShardsAreRepaired` fails without the first or the third fix. `LossBound.HoldsWhileLargeShardsAreRepairedOnVerySlowLinks`
-is expected to fail. The shorter pause has no test.
+**Status.** Fixed down to 8 Mbit/s. Below that, one body of 1 MiB occupies a shared link for seconds, and bodies are not split.
+
+**Tests.** `LossBound.HoldsWhileLargeShardsAreRepaired` and `LossBound.HoldsWhileLargeShardsAreRepairedOnVerySlowLinks`.

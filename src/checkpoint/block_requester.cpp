@@ -1,5 +1,6 @@
 #include "checkpoint/block_requester.h"
 
+#include "checkpoint/block_priority.h"
 #include "checkpoint/transfer.h"
 
 namespace neap::checkpoint {
@@ -18,7 +19,8 @@ BlockRequester::RequestHandle BlockRequester::request_block(const BlockTransferK
   if (!handle) {
     entry->second.handle = handle = std::make_shared<bool>();
   }
-  entry->second.transfer_class = transfer_class;
+  entry->second.transfer_class =
+      get_block_priority(key.block) == Priority::kBulk ? TransferClass::kAwaited : transfer_class;
   if (is_new) {
     schedule_request(entry);
     schedule_tick();

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "checkpoint/block_priority.h"
 #include "checkpoint/file_removal.h"
 #include "checkpoint/intervals.h"
 #include "membership/program_homes.h"
@@ -207,7 +208,7 @@ void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope&
           [&](const checkpoint::BlockProbe& probe) {
             if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
               context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block, probe.request_number},
-                                    Priority::kBackground);
+                                    checkpoint::get_block_priority(probe.block));
             }
           },
           [&](const checkpoint::BlockNotQueued& notice) {

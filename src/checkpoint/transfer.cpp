@@ -1,6 +1,7 @@
 #include "checkpoint/transfer.h"
 
 #include "base/codec.h"
+#include "checkpoint/block_priority.h"
 
 namespace neap::checkpoint {
 
@@ -14,12 +15,15 @@ void SiteContext::send_payload(SiteId receiver, const Uid& program, Payload payl
 
 void SiteContext::send_block(const BlockTransferKey& key, TransferClass transfer_class,
                              std::optional<Buffer> contents) {
-  const TransferRequest request{TransferDirection::kOutgoing, transfer_class, key.peer,
+  const Priority priority = get_block_priority(key.block);
+  const TransferRequest request{TransferDirection::kOutgoing,
+                                priority == Priority::kBulk ? TransferClass::kTokens : transfer_class, key.peer,
                                 contents ? contents->size() : 0};
-  PendingSend pending_send = messenger.schedule_transfer(request, [this, key, contents = std::move(contents)] {
-    send_payload(key.peer, key.program, BlockReply{key.block, contents}, Priority::kBackground);
-    unsent_blocks.erase(key);
-  });
+  PendingSend pending_send =
+      messenger.schedule_transfer(request, [this, key, priority, contents = std::move(contents)] {
+        send_payload(key.peer, key.program, BlockReply{key.block, contents}, priority);
+        unsent_blocks.erase(key);
+      });
   if (pending_send) {
     unsent_blocks[key] = std::move(pending_send);
   }

@@ -64,10 +64,8 @@ TEST(LossBound, HoldsForShortTasks) {
 
 TEST(LossBound, HoldsWhileLargeShardsAreRepaired) { EXPECT_LT(measure_age_during_repair_s(40, 200), kLossBoundS); }
 
-// An expected failure: journal/bugs/large-shard-copy-delays-checkpoints.md.
-TEST(LossBoundKnownBug, HoldsWhileLargeShardsAreRepairedOnVerySlowLinks) {
-  const int64_t age_s = measure_age_during_repair_s(8, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(age_s, kLossBoundS), "age_s");
+TEST(LossBound, HoldsWhileLargeShardsAreRepairedOnVerySlowLinks) {
+  EXPECT_LT(measure_age_during_repair_s(8, 100), kLossBoundS);
 }
 
 // An expected failure: docs/checkpoints.md, "Limits".
