@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "checkpoint/holder_selection.h"
+#include "checkpoint/copy_repair.h"
 #include "parameters/checkpoints.h"
 #include "replication/shard_health.h"
 
@@ -75,7 +75,7 @@ size_t CheckpointSchedule::count_lost_copies() const {
   const auto add_object = [&](const StoredObject& object) {
     // A copy that only a larger pool permits counts as lost, and twice if two failures could lose the object.
     const size_t weight = object.holders.size() < StoredObject::kCopyCount ? 2 : 1;
-    const size_t missing_count = checkpoint::lacks_copies(view, object) ? weight : 0;
+    const size_t missing_count = checkpoint::needs_repair(view, object) ? weight : 0;
     max_count = std::max({max_count, missing_count, object.holders.size() - object.count_live_holders(view)});
   };
   std::ranges::for_each(std::views::values(program_state_.inputs), add_object);

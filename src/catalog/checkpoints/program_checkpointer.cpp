@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "catalog/program_output.h"
-#include "checkpoint/holder_selection.h"
+#include "checkpoint/copy_repair.h"
 #include "membership/program_homes.h"
 #include "memory/record_key.h"
 #include "replication/shard_health.h"
@@ -224,7 +224,7 @@ void ProgramCheckpointer::start_round(RunCheckpointer& run, bool is_stored) {
 
 std::vector<ShardId> ProgramCheckpointer::list_due_input_shards() const {
   const View& view = services_.get_view();
-  const auto lacks_copy = [&view](const StoredObject& object) { return checkpoint::lacks_copies(view, object); };
+  const auto lacks_copy = [&view](const StoredObject& object) { return checkpoint::needs_repair(view, object); };
   std::vector<ShardId> shards;
   for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
     const bool is_due =

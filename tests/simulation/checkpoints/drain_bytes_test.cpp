@@ -31,10 +31,9 @@ class ByteCountingNetwork final : public faults::ForwardingNetwork {
 /// A program holds idle items, and has a checkpoint of all of them.
 class DrainBytesTest : public testing::TestWithParam<uint64_t> {
  protected:
-  void start_program(size_t site_count, size_t server_count) {
+  void start_program(size_t site_count) {
     SimulatedClusterOptions options = CheckpointFixture::make_options(site_count, GetParam());
     options.host.link_mbit = 1000;
-    options.configure_site = [=](size_t index, MembershipOptions& site) { site.is_always_on = index < server_count; };
     options.wrap_network = [this](Platform& platform) {
       return std::make_unique<ByteCountingNetwork>(platform.network, sent);
     };
@@ -48,7 +47,8 @@ class DrainBytesTest : public testing::TestWithParam<uint64_t> {
     fixture->run_for(1min);
     EXPECT_EQ(fixture->list_running_sites().size(), site_count);
     EXPECT_GE(static_cast<double>(fixture->count_file_bytes()) / kMebibyte, 3 * kStateMib);
-    EXPECT_EQ(fixture->get_info().rollback_count, 0);
+    EXPECT_EQ(get_program(fixture->cluster.add_client(fixture->list_running_sites()), fixture->program).rollback_count,
+              0);
     std::cout << "checkpoints: " << sent.checkpoint_mib / kStateMib << ", all: " << sent.total_mib / kStateMib << "\n";
   }
 
@@ -56,22 +56,18 @@ class DrainBytesTest : public testing::TestWithParam<uint64_t> {
   std::optional<CheckpointFixture> fixture;
 };
 
-// A leaver's files are the parts of its own replicas, and third copies. Some new replicas have a third copy already.
+// Only the third copy of each part has to cross a link. Without the replicas' bytes, all three would.
 TEST_P(DrainBytesTest, ANewReplicaWritesItsCopyFromItsOwnMemory) {
-  start_program(20, 0);
-  double file_mib = 0;
-  double replica_mib = 0;
-  for (size_t index = 16; index < 20; ++index) {
-    for (const auto& [name, contents] : fixture->cluster.get_host(index).get_disk().files) {
-      file_mib += static_cast<double>(contents.size()) / kMebibyte;
-    }
-    replica_mib +=
-        static_cast<double>(fixture->cluster.get_site(index).get_report().replication.held_bytes) / kMebibyte;
-    fixture->cluster.stop_site(index);
-    fixture->run_for(5s);
+  start_program(3);
+  for (int count = 0; count < 3; ++count) {
+    fixture->cluster.add_site();
   }
-  verify_copies(16);
-  EXPECT_LT(sent.checkpoint_mib, file_mib - replica_mib / 2);
+  ASSERT_TRUE(fixture->cluster.wait_until_stable());
+  for (size_t index = 0; index < 3; ++index) {
+    fixture->cluster.stop_site(index);
+  }
+  verify_copies(3);
+  EXPECT_LT(sent.checkpoint_mib, 1.5 * kStateMib);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrainBytesTest, testing::Values(1, 2));
