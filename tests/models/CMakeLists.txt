@@ -36,4 +36,5 @@ add_mutation_tests(ownership_transfer)
 
 add_model_test(active_backup OneChange)
 add_model_test(active_backup TwoChanges -DMAX_CHANGE_COUNT=2)
+set(stale_confirmation_bounds -DMAX_CHANGE_COUNT=2)
 add_mutation_tests(active_backup)

@@ -1,5 +1,5 @@
-/* Active backups: confirmation, failover and swap for one shard on three sites. It is the design of
- * journal/active-backups-model.md, which the code does not have yet.
+/* Active backups: confirmation, failover and swap for one shard on three sites. It is the protocol of
+ * src/execution/lineage/confirmation.h.
  *
  * The shard runs a chain of tasks, and logs each with its origin (the site that ran it) and its digest. A site with a
  * copy of the log repeats the tasks on its own outputs. One computation on any site may be wrong. Checked:
@@ -14,9 +14,11 @@
  *   - A value and its digest are one bit, which says whether it is wrong. A wrong input gives a wrong output.
  *   - The other shards compute the output from the last task's token, and have confirmed their own tasks at once.
  *   - The arbitration of a mismatch takes one step and is right. It rolls back, or else the task is repeated again.
- *   - One confirmation is in flight. It may arrive in any later epoch or attempt.
+ *   - One confirmation is in flight, for one record. The code sends the end of the confirmed prefix, which is all that
+ *     the primary uses here. A confirmation belongs to the stream of one primary, and may arrive in a later attempt.
  *   - A task is retried only on the backup, and any site other than its origin may audit it.
- * Not modeled: flow control, the loss of both replicas, and errors in the daemon's sums and routing of tokens. */
+ * Not modeled: flow control, the loss of both replicas, and errors in the daemon's sums and routing of tokens, which
+ * daemon_error_test injects. */
 
 #ifndef MUTATION
 #define MUTATION 0
@@ -33,6 +35,8 @@
 #define unconfirmed_output (MUTATION == 10) /* A shard is passive once its last task is saved. */
 #define cut_across_failover (MUTATION == 11) /* A new primary's confirmations complete its predecessor's cut. */
 #define no_third_site (MUTATION == 12) /* Only replicas repeat a task, even one that was retried on the backup. */
+#define retry_as_inherited (MUTATION == 13) /* A follower relies on a replay for a task that it has retried. */
+#define stale_confirmation (MUTATION == 14) /* A confirmation outlasts the primary on whose replay it relies. */
 
 #ifndef MAX_CHANGE_COUNT
 #define MAX_CHANGE_COUNT 1
@@ -49,7 +53,7 @@
 #define MAX_TERM (MAX_CHANGE_COUNT + 2)
 
 /* A term ends with each change of the configuration and each rollback. A term and an index identify a record. */
-typedef Record { byte term; byte origin; bool digest };
+typedef Record { byte term; byte origin; bool is_retry; bool digest };
 typedef Site {
   Record records[TASK_COUNT];
   byte erased_count;
@@ -141,6 +145,7 @@ inline run_task(is_wrong) {
   compute_result(PRIMARY.values[PRIMARY.logged_count], is_wrong);
   PRIMARY.records[PRIMARY.logged_count].term = term;
   PRIMARY.records[PRIMARY.logged_count].origin = site;
+  PRIMARY.records[PRIMARY.logged_count].is_retry = site != primary;
   PRIMARY.records[PRIMARY.logged_count].digest = result;
   PRIMARY.logged_count++;
   PRIMARY.computed_count++;
@@ -149,24 +154,27 @@ inline run_task(is_wrong) {
 
 /* Compares `result` with a record in the copy of `holder`. */
 #define COMPARED sites[holder].records[position]
-inline compare_digest(holder, position) {
+/* The origin has logged the task as an earlier primary, so the present one repeats it before it takes confirmations. */
+#define IS_INHERITED (COMPARED.origin != primary && (!COMPARED.is_retry || retry_as_inherited))
+inline compare_digest(holder, position, is_sent) {
   if
   :: result != COMPARED.digest -> is_origin_blamed = COMPARED.digest
   :: else ->
     HAS_TWO_WITNESSES(COMPARED.term, position) = HAS_TWO_WITNESSES(COMPARED.term, position) || site != COMPARED.origin;
     if
-    :: site != COMPARED.origin || self_confirmation -> confirmed_term = COMPARED.term; confirmed_index = position
+    :: is_sent && (site != COMPARED.origin || IS_INHERITED || self_confirmation) ->
+      confirmed_term = COMPARED.term; confirmed_index = position
     :: else
     fi
   fi
 }
 
-#define CAN_REPEAT_TASK (SELF.computed_count < SELF.logged_count && confirmed_term == 0)
+#define CAN_REPEAT_TASK (SELF.computed_count < SELF.logged_count && (confirmed_term == 0 || site == primary))
 
-/* On the primary, this is the replay after a failover or a swap. */
+/* On the primary, this is the replay after a failover or a swap, which confirms nothing by itself. */
 inline repeat_task(is_wrong) {
   compute_result(SELF.values[SELF.computed_count], is_wrong);
-  compare_digest(site, SELF.computed_count);
+  compare_digest(site, SELF.computed_count, (site != primary));
   if
   :: result == SELF.records[SELF.computed_count].digest || kept_mismatched_output ->
     SELF.computed_count++;
@@ -183,7 +191,7 @@ inline repeat_task(is_wrong) {
 /* The primary sends the task's inputs. A wrong audit would be outvoted, and so have no effect. */
 inline audit_task(index) {
   compute_result(PRIMARY.values[index], false);
-  compare_digest(primary, index)
+  compare_digest(primary, index, true)
 }
 
 /* Confirmation */
@@ -225,6 +233,7 @@ inline receive_batch() {
     fi;
     SELF.records[loop_index].term = PRIMARY.records[loop_index].term;
     SELF.records[loop_index].origin = PRIMARY.records[loop_index].origin;
+    SELF.records[loop_index].is_retry = PRIMARY.records[loop_index].is_retry;
     SELF.records[loop_index].digest = PRIMARY.records[loop_index].digest
   }
   if
@@ -247,9 +256,15 @@ inline start_term() {
   change_count++
 }
 
-/* The old primary stays the backup, and either is current or loses its unsaved records with its next batch. */
-inline promote_backup() {
+/* The old primary stays the backup, and either is current or loses its unsaved records with its next batch. It repeats
+ * its whole log, unless it keeps its outputs. */
+inline promote_backup(keeps_outputs) {
   start_term();
+  PRIMARY.computed_count = (keeps_outputs -> PRIMARY.computed_count : PRIMARY.erased_count);
+  if
+  :: !stale_confirmation -> confirmed_term = 0; confirmed_index = 0
+  :: else
+  fi;
   for (loop_index : 0 .. TASK_COUNT - 1) {
     PRIMARY.is_confirmed[loop_index] = false;
     sites[backup].is_confirmed[loop_index] =
@@ -290,6 +305,7 @@ inline roll_back() {
     for (loop_index : 0 .. TASK_COUNT - 1) {
       sites[site_index].records[loop_index].term = checkpoint.terms[loop_index];
       sites[site_index].records[loop_index].origin = 0;
+      sites[site_index].records[loop_index].is_retry = false;
       sites[site_index].records[loop_index].digest = false;
       sites[site_index].is_confirmed[loop_index] = false;
       sites[site_index].values[loop_index + 1] = loop_index + 1 == checkpoint.task_count && checkpoint.value
@@ -323,12 +339,13 @@ end:
 proctype run_shard() {
 end:
   do
-  :: STEP(confirmed_term != 0, receive_confirmation())
+  :: STEP(confirmed_term != 0 && HAS_REPLAYED, receive_confirmation())
   :: STEP(CAN_ERASE_RECORD, result = PRIMARY.erased_count + 1; erase_records(result))
   :: STEP(unconfirmed_predecessor && PRIMARY.is_confirmed[LAST_INDEX] && HAS_REPLAYED, erase_records(TASK_COUNT))
-  :: STEP(CAN_CHANGE_CONFIGURATION, promote_backup())
+  :: STEP(CAN_CHANGE_CONFIGURATION, promote_backup(false))
+  :: STEP(CAN_CHANGE_CONFIGURATION, promote_backup(true))
   :: STEP(CAN_CHANGE_CONFIGURATION && flushed_at_swap && HAS_REPLAYED,
-          erase_records(PRIMARY.logged_count); promote_backup())
+          erase_records(PRIMARY.logged_count); promote_backup(true))
   :: STEP(cut_count < MAX_CUT_COUNT && HAS_REPLAYED && PRIMARY.logged_count > 0, cut_count++; take_snapshot(cut))
   :: STEP(IS_CUT_STORABLE, store_checkpoint())
   :: STEP(IS_SAVED(TASK_COUNT) && HAS_REPLAYED && (PRIMARY.erased_count == TASK_COUNT || unconfirmed_output),
