@@ -69,9 +69,8 @@ void WorkShard::handle_confirmations(std::span<const FollowerReport> reports) {
   follower_reports_.assign(reports.begin(), reports.end());
   confirmations_.clear();
   for (const FollowerReport& report : reports) {
-    confirmations_.push_back(report.confirmation && report.confirmation->is_intact()
-                                 ? decode<ShardConfirmation>(*report.confirmation)
-                                 : ShardConfirmation());
+    confirmations_.push_back(report.confirmation ? decode<ShardConfirmation>(*report.confirmation)
+                                                 : ShardConfirmation());
   }
   for (auto& [id, attempt] : attempts_) {
     attempt.handle_confirmations();
@@ -167,7 +166,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
 
 void WorkShard::handle_batch_cut() {
   for (auto& [id, attempt] : attempts_) {
-    if (const LineageLog* lineage = attempt.find_lineage()) {
+    if (LineageLog* lineage = attempt.find_lineage()) {
       attempt.get_recorder().finish_batch(*lineage);
     }
   }

@@ -1,7 +1,6 @@
 #include "execution/work_shard_follower.h"
 
 #include "execution/shard_attempt.h"
-#include "parameters/active_backups.h"
 #include "program/run_role.h"
 
 namespace neap {
@@ -75,8 +74,7 @@ RepeatedLogs WorkShardFollower::get_repeated_logs() const {
 
 void WorkShardFollower::schedule_confirmation() {
   if (!send_timer_.is_pending()) {
-    const TimePoint now = context_.platform.loop.get_time();
-    send_timer_.start(std::max(next_send_time_, now) - now, [this] { send_confirmation(); });
+    send_timer_.start({}, [this] { send_confirmation(); });
   }
 }
 
@@ -90,7 +88,6 @@ void WorkShardFollower::send_confirmation() {
     }
   }
   context_.shard.send_confirmation(encode(confirmation));
-  next_send_time_ = context_.platform.loop.get_time() + parameters::confirmation_interval;
   if (!confirmation.empty()) {
     resend_timer_.start(kResendInterval, [this] { send_confirmation(); });
   }

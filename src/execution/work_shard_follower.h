@@ -28,7 +28,6 @@ class WorkShardFollower : public FollowerMachine {
   AttemptFollower::Context context_;
   std::map<AttemptId, AttemptFollower> attempts_;
   std::set<AttemptId> new_attempts_;  ///< They have their first task in the current batch.
-  TimePoint next_send_time_ = TimePoint::min();
   Timer send_timer_{context_.platform.loop};
   Timer resend_timer_{context_.platform.loop};
   Timer replacement_timer_{context_.platform.loop};

@@ -17,7 +17,7 @@ NEAP_PARAMETER(size_t, max_unconfirmed_log_bytes, 512 * kMebibyte, kMebibyte, kG
 /// The age at which a generation of the log is closed. A new backup repeats this much more than the lag, and each
 /// generation costs a small record for each live body.
 NEAP_PARAMETER(Duration, confirmed_generation_age, 1s, 20ms, 10s);
-/// A follower sends at most one confirmation in this time.
-NEAP_PARAMETER(Duration, confirmation_interval, 25ms, 1ms, 200ms);
+/// A confirmation waits this long for the receipt of a batch, and then gets a message of its own.
+NEAP_PARAMETER(Duration, max_confirmation_delay, 50ms, 1ms, 200ms);
 
 }  // namespace neap::parameters

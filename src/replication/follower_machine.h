@@ -21,7 +21,8 @@ class FollowedShard {
   virtual SiteId get_primary_site() const = 0;
   /// Visits the records under `prefix` that have their values, in key order and without `prefix`.
   virtual void scan_records(std::string_view prefix, const Storage::Visitor& visitor) const = 0;
-  /// Replaces the previous confirmation. It may be lost, so the machine repeats it while the primary needs it.
+  /// Replaces the previous confirmation. It travels with the next receipt and may be lost, so the machine repeats it
+  /// while the primary needs it.
   virtual void send_confirmation(Message confirmation) = 0;
   /// Reports a checksum mismatch in the value that `description` names. The follower then repairs its records.
   virtual void report_damage(std::string_view description) = 0;

@@ -154,14 +154,18 @@ bool Followers::is_swap_due() const {
          is_backup_next_primary();
 }
 
-std::optional<std::vector<FollowerReport>> Followers::take_reports(bool has_new_confirmation) {
+std::optional<std::vector<FollowerReport>> Followers::take_reports() {
   // A candidate that is full may stay unopened for a long time.
   const std::array streams{backup_.get(), candidate_ && candidate_->is_open() ? candidate_.get() : nullptr};
   decltype(reported_streams_) states;
   std::ranges::transform(streams, states.begin(), [](const LogSender* stream) {
     return std::pair(stream != nullptr ? stream->get_stream_id() : 0, stream != nullptr && stream->get_held_batch());
   });
-  if (std::exchange(reported_streams_, states) == states && !has_new_confirmation) {
+  bool is_changed = std::exchange(reported_streams_, states) != states;
+  for (LogSender* stream : streams) {
+    is_changed |= stream != nullptr && stream->take_confirmation_change();
+  }
+  if (!is_changed) {
     return std::nullopt;
   }
   std::vector<FollowerReport> reports;

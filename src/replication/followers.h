@@ -42,9 +42,8 @@ class Followers {
   /// Returns whether the next step towards the targets is to swap roles with the backup.
   bool is_swap_due() const;
 
-  /// Returns the argument of StateMachine::handle_confirmations(), unless it can differ from that of the last call only
-  /// in the contents of a confirmation and `has_new_confirmation` is false.
-  std::optional<std::vector<FollowerReport>> take_reports(bool has_new_confirmation);
+  /// Returns the argument of StateMachine::handle_confirmations(), if it has changed since the previous call.
+  std::optional<std::vector<FollowerReport>> take_reports();
 
   /// Returns nullptr if the stream is closed.
   LogSender* find_stream(const ProcessId& follower, uint64_t stream_id) const;

@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "base/injected_defect.h"
+#include "parameters/active_backups.h"
 
 namespace neap::replication {
 namespace {
@@ -38,8 +39,10 @@ void LogReceiver::start_machine() {
 }
 
 void LogReceiver::send_confirmation(Message confirmation) {
-  context_.send_payload(primary_.site, context_.get_id(), Priority::kControl,
-                        Confirmation{stream_id_, std::move(confirmation)});
+  unsent_confirmation_ = std::move(confirmation);
+  if (!confirmation_timer_.is_pending()) {
+    confirmation_timer_.start(parameters::max_confirmation_delay, [this] { send_receipt(window_.make_receipt()); });
+  }
 }
 
 bool LogReceiver::insert_derived_values(LogPart& part) const {
@@ -176,9 +179,11 @@ void LogReceiver::mark_copy_shared() {
   }
 }
 
-void LogReceiver::send_receipt(const Receipt& receipt, bool is_body_stream) const {
-  context_.send_payload(primary_.site, context_.get_id(), Priority::kControl,
-                        LogReceipt{stream_id_, receipt, is_body_stream});
+void LogReceiver::send_receipt(const Receipt& receipt, bool is_body_stream) {
+  confirmation_timer_.cancel();
+  context_.send_payload(
+      primary_.site, context_.get_id(), Priority::kControl,
+      LogReceipt{stream_id_, receipt, is_body_stream, std::exchange(unsent_confirmation_, std::nullopt)});
 }
 
 }  // namespace neap::replication

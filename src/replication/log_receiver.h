@@ -45,7 +45,7 @@ class LogReceiver final : private FollowedShard {
   void apply_snapshot_part(LogPart part);
   const Message& get_retained_value(const Change& change) const;
   void mark_copy_shared();
-  void send_receipt(const Receipt& receipt, bool is_body_stream = false) const;
+  void send_receipt(const Receipt& receipt, bool is_body_stream = false);
 
   const ShardContext& context_;
   ReplicaStore& store_;
@@ -59,6 +59,8 @@ class LogReceiver final : private FollowedShard {
   VersionedRecords partial_snapshot_;
   std::vector<Change> partial_batch_;
   std::deque<PendingReceipt> pending_receipts_;
+  std::optional<Message> unsent_confirmation_;  ///< The next receipt carries it.
+  Timer confirmation_timer_{context_.get_platform().loop};
   /// Null until the copy is complete, and unless the shard is recomputable.
   std::unique_ptr<FollowerMachine> machine_;
 };

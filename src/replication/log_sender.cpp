@@ -120,6 +120,10 @@ void LogSender::handle_receipt(const LogReceipt& message) {
     open_stream();
     return;
   }
+  if (message.confirmation && message.confirmation->is_intact()) {
+    confirmation_ = message.confirmation;
+    has_new_confirmation_ = true;
+  }
   if (message.is_body_stream) {
     bodies_->handle_receipt(*receipt);
   } else {

@@ -34,7 +34,8 @@ class LogSender {
 
   /// Returns the last confirmation of this stream (see follower_machine.h).
   const std::optional<Message>& get_confirmation() const { return confirmation_; }
-  void handle_confirmation(const Confirmation& confirmation) { confirmation_ = confirmation.contents; }
+  /// Returns whether one has arrived since the previous call.
+  bool take_confirmation_change() { return std::exchange(has_new_confirmation_, false); }
 
   /// Lets a snapshot end while the follower lacks shared records (see replica_store.h). It has no effect once the
   /// follower has held a complete copy, since a proposal may rely on that.
@@ -88,6 +89,7 @@ class LogSender {
   std::optional<uint64_t> applied_batch_;
   bool is_follower_complete_ = false;
   std::optional<Message> confirmation_;
+  bool has_new_confirmation_ = false;
 };
 
 }  // namespace neap::replication

@@ -169,15 +169,11 @@ void Primary::advance_pipeline() {
     }
     advance_swap();
   }
-  report_followers(/*has_new_confirmation=*/false);
-  stagings_.schedule_advance();
-  update_scheduler();
-}
-
-void Primary::report_followers(bool has_new_confirmation) {
-  if (const auto reports = is_stopped() ? std::nullopt : followers_.take_reports(has_new_confirmation)) {
+  if (const auto reports = is_stopped() ? std::nullopt : followers_.take_reports()) {
     state_machine_->handle_confirmations(*reports);
   }
+  stagings_.schedule_advance();
+  update_scheduler();
 }
 
 void Primary::release_saved_batches() {
@@ -267,12 +263,6 @@ void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
                    if (LogSender* stream = followers_.find_stream(sender, receipt.stream_id)) {
                      stream->handle_receipt(receipt);
                      advance_pipeline();
-                   }
-                 },
-                 [&](const Confirmation& confirmation) {
-                   if (LogSender* stream = followers_.find_stream(sender, confirmation.stream_id)) {
-                     stream->handle_confirmation(confirmation);
-                     report_followers(/*has_new_confirmation=*/true);
                    }
                  },
                  [&](const PacketPreview& preview) {

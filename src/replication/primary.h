@@ -88,7 +88,6 @@ class Primary final : public Shard {
   void cut_batch();
   void release_saved_batches();
   void advance_swap();
-  void report_followers(bool has_new_confirmation);
   void update_scheduler();
 
   ShardContext& context_;

@@ -104,12 +104,7 @@ struct LogReceipt {
   /// Empty if the follower has closed the stream.
   std::optional<Receipt> receipt;
   bool is_body_stream = false;
-};
-
-/// See follower_machine.h.
-struct Confirmation {
-  uint64_t stream_id = 0;
-  Message contents;
+  std::optional<Message> confirmation = {};  ///< See follower_machine.h.
 };
 
 /// An entry of a channel, and the record of one.
@@ -216,7 +211,7 @@ struct PrefetchReply {
 
 using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport,
                              ValueRequest, ValueReply, PrefetchRequest, PrefetchReply, LoanQuery, LoanReport,
-                             LoanNotice, PacketPreview, PushedBody, PushReceipt, Confirmation>;
+                             LoanNotice, PacketPreview, PushedBody, PushReceipt>;
 
 struct Envelope {
   /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.

@@ -52,9 +52,12 @@ void PartRecorder::prepare_batch(LineageLog& lineage) {
   }
 }
 
-void PartRecorder::finish_batch(const LineageLog& lineage) {
+void PartRecorder::finish_batch(LineageLog& lineage) {
+  if (!capture_) {
+    lineage.pin_bodies({});
+  }
   if (std::exchange(is_cutting_, false)) {
-    capture_records(lineage.get_bodies());
+    capture_records(lineage);
     if (!lineage.is_confirmed() && !NEAP_HAS_DEFECT("unconfirmed_checkpoint")) {
       capture_->unconfirmed_position = lineage.get_window()->get_last_position();
     }
@@ -82,7 +85,7 @@ void PartRecorder::handle_confirmation(const LineageLog& lineage) {
   }
 }
 
-void PartRecorder::capture_records(const BodyTable& bodies) {
+void PartRecorder::capture_records(LineageLog& lineage) {
   std::vector<CheckpointPart::Record>& records = capture_->part.records;
   std::set<BodyId> body_ids;
   link_.get_shard().scan_records(key_prefix_, [&](std::string_view key, Message value) {
@@ -103,9 +106,10 @@ void PartRecorder::capture_records(const BodyTable& bodies) {
     }
   });
   for (const BodyId id : body_ids) {
-    Mutation mutation = bodies.make_mutation(id);
+    Mutation mutation = lineage.get_bodies().make_mutation(id);
     records.push_back({mutation.key.substr(key_prefix_.size()), std::move(mutation.value)});
   }
+  lineage.pin_bodies({body_ids.begin(), body_ids.end()});
 }
 
 void PartRecorder::record_envelope(ShardId sender, const AttemptEnvelope& envelope) {

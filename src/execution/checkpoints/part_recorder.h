@@ -38,7 +38,7 @@ class PartRecorder {
   bool needs_batch() const { return due_cut_ || (capture_ && capture_->awaited_generation); }
   /// To be called before the attempt's changes are collected for a batch, and after the batch is cut.
   void prepare_batch(LineageLog& lineage);
-  void finish_batch(const LineageLog& lineage);
+  void finish_batch(LineageLog& lineage);
   /// To be called when an active backup has confirmed tasks.
   void handle_confirmation(const LineageLog& lineage);
 
@@ -61,7 +61,7 @@ class PartRecorder {
   };
 
   void start_capture(CutId cut);
-  void capture_records(const BodyTable& bodies);
+  void capture_records(LineageLog& lineage);
   void schedule_report(Duration delay);
   void end_urgency();
   void start_upload();

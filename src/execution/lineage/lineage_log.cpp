@@ -180,6 +180,17 @@ void LineageLog::set_follower_positions(TaskPosition fastest, TaskPosition slowe
   }
 }
 
+void LineageLog::pin_bodies(std::vector<BodyId> ids) {
+  if (!window_ || ids == pinned_ids_) {
+    return;
+  }
+  for (const BodyId id : ids) {
+    bodies_.retain_body(id, bodies_.get_body(id), bodies_.get_state(id));
+  }
+  bodies_.release_bodies(std::exchange(pinned_ids_, std::move(ids)));
+  shard_.mark_changed();
+}
+
 void LineageLog::start_age_timer(Duration age) {
   age_timer_.start(age, [this] {
     generation_.is_overdue = true;

@@ -69,6 +69,9 @@ class LineageLog {
     generation_.is_overdue = true;
     return generation_.number;
   }
+  /// With an active backup, retains the bodies `ids` in place of those of the previous call. Their records would
+  /// otherwise last for one generation, which is too short for the backup to store its blocks of a checkpoint.
+  void pin_bodies(std::vector<BodyId> ids);
   bool is_flushed(uint64_t generation_number) const { return generation_number < oldest_generation_number_; }
 
   void set_mode(Mode mode) { mode_ = window_ ? Mode::kLogging : mode; }
@@ -158,6 +161,7 @@ class LineageLog {
   std::vector<BodyId> previous_read_ids_;
   TimePoint read_rotation_time_ = platform_.loop.get_time();
   std::optional<ConfirmationWindow> window_;
+  std::vector<BodyId> pinned_ids_;
   std::vector<BodyId> uncollected_output_ids_;
   std::vector<BodyId> confirmed_body_ids_;  ///< In ascending order.
   std::optional<Flush> flush_;
