@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/injected_defect.h"
+#include "execution/lineage/lag_throttle.h"
 #include "membership/program_homes.h"
 #include "parameters/execution.h"
 #include "program/run_role.h"
@@ -51,6 +52,11 @@ std::vector<Mutation> AttemptLink::make_resumed_records(const std::string& key, 
 }
 
 AttemptInfo AttemptLink::decode_info(const Message& state_record) { return decode<State>(state_record).info; }
+
+bool AttemptLink::is_throttled() {
+  return throttle_.is_throttled() || backlog_throttle_.is_paused() ||
+         (lag_throttle_ != nullptr && lag_throttle_->is_throttled());
+}
 
 void AttemptLink::record_cut(CutId cut) {
   state_.checkpoint_context->last_cut = cut;

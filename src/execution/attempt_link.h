@@ -5,7 +5,6 @@
 
 #include "execution/frames/backlog_throttle.h"
 #include "execution/frames/channel_throttle.h"
-#include "execution/lineage/lag_throttle.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
 #include "program/shard_messages.h"
@@ -13,6 +12,8 @@
 #include "replication/shard.h"
 
 namespace neap {
+
+class LagThrottle;
 
 /// One shard's communication for one attempt: it counts the messages to and from peers, and reports to the program's
 /// catalog shard (see termination_detector.h).
@@ -90,10 +91,7 @@ class AttemptLink {
   void mark_failed() { has_failed_ = true; }
   bool has_failed() const { return has_failed_; }
   void set_lag_throttle(LagThrottle& throttle) { lag_throttle_ = &throttle; }
-  bool is_throttled() {
-    return throttle_.is_throttled() || backlog_throttle_.is_paused() ||
-           (lag_throttle_ != nullptr && lag_throttle_->is_throttled());
-  }
+  bool is_throttled();
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
 
   /// Returns the shard that now serves `shard`, which is from a handle.

@@ -62,10 +62,13 @@ void WorkShard::update_repair_state() {
   const auto can_repeat = [this](const FollowerReport& report) {
     return report.is_copy_complete && is_working_site(services_.membership.get_view(), report.site);
   };
-  lag_throttle_.set_repairing(follower_reports_.empty() || !std::ranges::all_of(follower_reports_, can_repeat));
+  lag_throttle_.set_repairing(std::ranges::none_of(follower_reports_, can_repeat));
 }
 
 void WorkShard::handle_confirmations(std::span<const FollowerReport> reports) {
+  if (!std::ranges::equal(reports, follower_reports_, {}, &FollowerReport::site, &FollowerReport::site)) {
+    lag_throttle_.set_repairing(true);  // The fastest follower may now be one that is catching up.
+  }
   follower_reports_.assign(reports.begin(), reports.end());
   confirmations_.clear();
   for (const FollowerReport& report : reports) {

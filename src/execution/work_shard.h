@@ -3,6 +3,7 @@
 #include <map>
 
 #include "execution/checkpoints/part_loader.h"
+#include "execution/lineage/lag_throttle.h"
 #include "execution/shard_attempt.h"
 #include "execution/task_dispatcher.h"
 #include "program/shared_items.h"
@@ -44,7 +45,7 @@ class WorkShard : public StateMachine {
   ShardAttempt* find_attempt(const AttemptId& id);
   bool is_replaying() const;
   BatchPolicy select_batch_policy() const;
-  /// Tells `lag_throttle_` whether a follower cannot repeat tasks now.
+  /// Tells `lag_throttle_` whether no follower can repeat tasks now.
   void update_repair_state();
   /// Returns how long a dilated site with a backlog of tiles waits, so that several tasks share a batch and its
   /// packets.

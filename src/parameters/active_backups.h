@@ -8,8 +8,9 @@ namespace neap::parameters {
 /// The work that a backup may have yet to repeat, as the time that it takes on the primary's workers. It bounds the
 /// stall after a failover. With a longer one the primary also pauses for longer, and its neighbours wait for tokens.
 NEAP_PARAMETER(Duration, max_backup_lag, 500ms, 10ms, 4s);
-/// The same while a shard has no backup that can repeat tasks. It covers the copy of a site's state to a new one.
-NEAP_PARAMETER(Duration, max_repair_lag, 8s, 100ms, 20s);
+/// The same for a new follower. A primary that has half of its site works for twice as long while the follower copies
+/// its state. Checkpoints, and the leaves that wait for them, are delayed until the follower has caught up.
+NEAP_PARAMETER(Duration, max_repair_lag, 4s, 100ms, 20s);
 /// After a repair the limit falls by this many seconds in each second, so the primary slows down without stopping.
 NEAP_PARAMETER(double, lag_recovery_rate, 0.3, 0.05, 1);
 /// Bounds the records and the inputs that a shard's log retains for a lagging backup.

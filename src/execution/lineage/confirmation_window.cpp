@@ -21,20 +21,22 @@ void ConfirmationWindow::set_positions(TaskPosition fastest, TaskPosition slowes
   NEAP_ASSERT(slowest <= fastest && fastest <= last_position_);
   confirmed_position_ = std::max(confirmed_position_, fastest);
   repeated_count_ = std::ranges::upper_bound(tasks_, slowest, {}, &LoggedTask::position) - tasks_.begin();
+  max_repeated_count_ = std::ranges::upper_bound(tasks_, fastest, {}, &LoggedTask::position) - tasks_.begin();
 }
 
 void ConfirmationWindow::erase_tasks(TaskPosition position) {
   for (; !tasks_.empty() && tasks_.front().position <= position; tasks_.pop_front()) {
     log_bytes_ -= tasks_.front().byte_count;
     repeated_count_ -= repeated_count_ > 0 ? 1 : 0;
+    max_repeated_count_ -= max_repeated_count_ > 0 ? 1 : 0;
   }
 }
 
-Duration ConfirmationWindow::compute_lag(uint32_t worker_count) const {
-  if (repeated_count_ == tasks_.size()) {
+Duration ConfirmationWindow::compute_lag(size_t repeated_count, uint32_t worker_count) const {
+  if (repeated_count == tasks_.size()) {
     return {};
   }
-  const LoggedTask& oldest = tasks_[repeated_count_];
+  const LoggedTask& oldest = tasks_[repeated_count];
   return std::max((total_run_time_ - oldest.earlier_run_time) / worker_count - oldest.run_time, Duration());
 }
 

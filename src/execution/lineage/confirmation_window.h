@@ -32,8 +32,10 @@ class ConfirmationWindow {
   }
   /// Returns the number of tasks that the slowest follower has yet to repeat.
   size_t get_unrepeated_count() const { return tasks_.size() - repeated_count_; }
-  /// Returns the time that those take on `worker_count` workers, less that of the oldest, which may be running.
-  Duration compute_lag(uint32_t worker_count) const;
+  /// A follower's lag is the time that the tasks which it has yet to repeat take on `worker_count` workers, less that
+  /// of the oldest, which may be running.
+  Duration compute_min_lag(uint32_t worker_count) const { return compute_lag(max_repeated_count_, worker_count); }
+  Duration compute_max_lag(uint32_t worker_count) const { return compute_lag(repeated_count_, worker_count); }
   uint64_t get_log_bytes() const { return log_bytes_; }
 
  private:
@@ -44,9 +46,12 @@ class ConfirmationWindow {
     uint64_t byte_count = 0;
   };
 
+  Duration compute_lag(size_t repeated_count, uint32_t worker_count) const;
+
   LagThrottle& throttle_;
   std::deque<LoggedTask> tasks_;
-  size_t repeated_count_ = 0;  ///< The prefix of `tasks_` that the slowest follower has repeated.
+  size_t repeated_count_ = 0;      ///< The prefix of `tasks_` that the slowest follower has repeated.
+  size_t max_repeated_count_ = 0;  ///< The same for the fastest one.
   TaskPosition last_position_;
   TaskPosition confirmed_position_;
   Duration total_run_time_{};

@@ -9,7 +9,8 @@ namespace neap {
 class ConfirmationWindow;
 
 /// Flow control for active backups (see confirmation.h): the verified attempts of a shard start no task while its
-/// slowest follower lags too far. That bounds the replay after a failover, and the memory of the log.
+/// followers lag too far. A low limit for the fastest one bounds the replay after a failover. A high limit for the
+/// slowest one, which may be a candidate that is still copying, bounds the log.
 ///
 /// This cannot deadlock, because repetitions are never throttled and wait for no token.
 class LagThrottle {
@@ -18,12 +19,9 @@ class LagThrottle {
 
   void add_window(const ConfirmationWindow& window) { windows_.push_back(&window); }
   void remove_window(const ConfirmationWindow& window) { std::erase(windows_, &window); }
-  /// During a repair the limit is higher, so that the shard works while a new follower copies its records.
-  void set_repairing(bool is_repairing) {
-    is_throttled();
-    is_repairing_ = is_repairing;
-  }
-  /// Also lowers the limit after a repair.
+  /// While no follower can repeat tasks, only the high limit applies, so the shard works while a new one copies it.
+  void set_repairing(bool is_repairing);
+  /// Also lowers the limit after a repair, gradually.
   bool is_throttled();
 
  private:
@@ -31,7 +29,7 @@ class LagThrottle {
   uint32_t worker_count_;
   std::vector<const ConfirmationWindow*> windows_;
   bool is_repairing_ = true;
-  Duration max_lag_{};
+  Duration lag_limit_{};  ///< For the fastest follower.
   TimePoint update_time_;
 };
 
