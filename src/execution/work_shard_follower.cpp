@@ -15,8 +15,9 @@ constexpr Duration kReplacementDelay = 1s;
 
 }  // namespace
 
-WorkShardFollower::WorkShardFollower(Platform& platform, TaskDispatcher& dispatcher, FollowedShard& shard)
-    : context_{platform, dispatcher, shard, [this] { schedule_confirmation(); }} {
+WorkShardFollower::WorkShardFollower(Platform& platform, SiteId local_site, TaskDispatcher& dispatcher,
+                                     FollowedShard& shard)
+    : context_{platform, local_site, dispatcher, shard, [this] { schedule_confirmation(); }} {
   shard.scan_records({}, [this](std::string_view key, const Message& /*value*/) { detect_attempt(key); });
   WorkShardFollower::handle_batch_applied();
 }

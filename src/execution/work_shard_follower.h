@@ -10,7 +10,7 @@ namespace neap {
 /// What a follower of a recomputable shard runs: the active backups of its verified attempts (lineage/confirmation.h).
 class WorkShardFollower : public FollowerMachine {
  public:
-  WorkShardFollower(Platform& platform, TaskDispatcher& dispatcher, FollowedShard& shard);
+  WorkShardFollower(Platform& platform, SiteId local_site, TaskDispatcher& dispatcher, FollowedShard& shard);
 
   void handle_mutation(const Mutation& mutation) override;
   void handle_batch_applied() override;

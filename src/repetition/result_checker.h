@@ -22,10 +22,10 @@ class ResultChecker {
 
   virtual ~ResultChecker() = default;
 
-  /// Offers the task to the working sites other than its origin in turn, and waits while there is none. `is_compared`
-  /// means that one has reproduced the digest, or that the program's coordinator has saved their dispute. Otherwise the
-  /// task has failed on three sites.
-  virtual Handle confirm_result(ClaimedResult claim, std::function<void(bool is_compared)> on_done) = 0;
+  /// Offers the task to the working sites other than its origin in turn, and waits while there is none. `digest` is
+  /// what one of them has computed. If it differs, the program's coordinator has saved their dispute. It is kNoDigest
+  /// if the task has failed on three sites.
+  virtual Handle confirm_result(ClaimedResult claim, std::function<void(uint64_t digest)> on_done) = 0;
   /// Opens a dispute, since this site has computed `local_digest` instead (see audit/arbiter.h). The coordinator
   /// publishes nothing from `on_saved` until the verdict, and restarts the attempt unless `is_origin_right`. The
   /// verdict counts against the wrong site.

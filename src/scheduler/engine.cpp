@@ -46,9 +46,9 @@ class HostedMachine final : public Machine {
 /// A follower machine that is listed in `machines` for as long as it exists.
 class HostedFollower final : public WorkShardFollower {
  public:
-  HostedFollower(Platform& platform, TaskDispatcher& dispatcher, FollowedShard& shard,
+  HostedFollower(Platform& platform, SiteId local_site, TaskDispatcher& dispatcher, FollowedShard& shard,
                  std::map<ShardId, const WorkShardFollower*>& machines)
-      : WorkShardFollower(platform, dispatcher, shard), machines_(machines), id_(shard.get_id()) {
+      : WorkShardFollower(platform, local_site, dispatcher, shard), machines_(machines), id_(shard.get_id()) {
     machines_[id_] = this;
   }
   HostedFollower(const HostedFollower&) = delete;
@@ -143,7 +143,8 @@ class SiteEngine final : public Engine {
   }
 
   std::unique_ptr<FollowerMachine> create_follower_machine(FollowedShard& shard) override {
-    return std::make_unique<HostedFollower>(memory_.platform, dispatcher_, shard, followers_);
+    return std::make_unique<HostedFollower>(memory_.platform, membership_.get_local_process().site, dispatcher_, shard,
+                                            followers_);
   }
 
   bool is_value_deferrable(std::string_view key) const override { return is_lineage_body_key(key); }

@@ -6,6 +6,7 @@
 #include "execution/shard_attempt.h"
 #include "execution/task_dispatcher.h"
 #include "memory/depth_marks.h"
+#include "repetition/result_checker.h"
 
 namespace neap {
 namespace {
@@ -123,7 +124,44 @@ void AttemptFollower::handle_outcome(RepetitionOutcome outcome) {
   if (outcome.is_match() && (has_second_site || NEAP_HAS_DEFECT("self_confirmation"))) {
     return confirm_task(task);
   }
-  report_error("a task has no second result that matches");
+  check_result(task, std::move(outcome));
+}
+
+void AttemptFollower::check_result(LoggedTask& task, RepetitionOutcome outcome) {
+  const RepetitionGroup::Settings& settings = group_.get_settings();
+  const Message& inputs = outcome.repetition.inputs;
+  if (!inputs.is_intact()) {
+    return report_damage("an input of a logged task");
+  }
+  ClaimedResult claim{settings.attempt,
+                      get_microthread_name(settings.microthread_names, decode<TaskInputs>(inputs).task.microthread),
+                      {settings.module_digest, inputs, task.key.run_time_ns},
+                      task.key.origin,
+                      task.key.result_digest};
+  ResultChecker& checker = context_.dispatcher.get_result_checker();
+  const bool is_match = outcome.is_match();
+  if (!is_match && outcome.site == context_.local_site && outcome.site != task.key.origin) {
+    task.check = checker.dispute_result(
+        std::move(claim), outcome.digest, [] {},
+        [this, repetition = std::move(outcome.repetition)](bool is_origin_right) {
+          if (is_origin_right) {
+            group_.add_repetition(repetition);
+          }
+        });
+    return context_.platform.reach_fault_point("follower.result_disputed");
+  }
+  // The third site opens the dispute if it disagrees, and the program then rolls back unless that site was wrong.
+  task.check = checker.confirm_result(
+      std::move(claim), [this, &task, is_match, repetition = std::move(outcome.repetition)](uint64_t digest) {
+        if (digest == kNoDigest) {
+          report_error("no further site could repeat a task");
+        } else if (is_match && digest == task.key.result_digest) {
+          confirm_task(task);
+        } else {
+          group_.add_repetition(repetition);
+        }
+      });
+  context_.platform.reach_fault_point("follower.third_site_asked");
 }
 
 void AttemptFollower::handle_failure(RepetitionOutcome outcome) {

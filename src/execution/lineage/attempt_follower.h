@@ -19,6 +19,7 @@ class AttemptFollower {
  public:
   struct Context {
     Platform& platform;
+    SiteId local_site;
     TaskDispatcher& dispatcher;
     FollowedShard& shard;
     std::function<void()> on_progress;  ///< get_confirmation() has changed.
@@ -51,6 +52,8 @@ class AttemptFollower {
   void erase_generation(uint64_t generation);
   void handle_outcome(RepetitionOutcome outcome);
   void handle_failure(RepetitionOutcome outcome);
+  /// Hands a task to further sites, because its digest differs or only its origin has run it.
+  void check_result(LoggedTask& task, RepetitionOutcome outcome);
   void confirm_task(LoggedTask& task);
   void report_damage(std::string_view description);
   void report_error(std::string error);

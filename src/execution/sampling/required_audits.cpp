@@ -132,7 +132,7 @@ RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record
                                .effect_bits = record.effect_bits,
                                .shard = link_.get_shard().get_id(),
                                .insert_references = std::bind_front(&RequiredAudits::insert_references, this),
-                               .on_end = [this, id](bool /*is_compared*/) { end_audit(id); },
+                               .on_end = [this, id](uint64_t /*digest*/) { end_audit(id); },
                                .on_auditor_loss = on_change_,
                                .on_damage = [this] { repair_value(link_, "the inputs of an audit"); }};
   auto remote =

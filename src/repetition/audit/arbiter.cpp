@@ -35,13 +35,13 @@ Duration compute_arbitration_timeout(Duration run_time) {
   return 2 * compute_audit_timeout(run_time * std::ssize(list_perturbations(run_time)));
 }
 
-Arbiter::Handle Arbiter::confirm_result(ClaimedResult claim, std::function<void(bool is_compared)> on_done) {
+Arbiter::Handle Arbiter::confirm_result(ClaimedResult claim, std::function<void(uint64_t digest)> on_done) {
   // The handle outlives the audit, whose other runs must end with the first comparison.
   const auto audit = std::make_shared<std::optional<RemoteAudit>>();
   RemoteAudit::Options options{.input_digest = compute_digest(claim.task.inputs),
-                               .on_end = [&ended = *audit, on_done = std::move(on_done)](bool is_compared) {
+                               .on_end = [&ended = *audit, on_done = std::move(on_done)](uint64_t digest) {
                                  ended.reset();
-                                 on_done(is_compared);
+                                 on_done(digest);
                                }};
   audit->emplace(placer_, std::move(claim), std::move(options)).mark_awaited();
   return audit;

@@ -29,7 +29,7 @@ class Arbiter final : public ResultChecker, private RemoteRepetition::Listener {
         counters_(counters),
         send_request_(std::move(send_request)) {}
 
-  Handle confirm_result(ClaimedResult claim, std::function<void(bool is_compared)> on_done) override;
+  Handle confirm_result(ClaimedResult claim, std::function<void(uint64_t digest)> on_done) override;
   Handle dispute_result(ClaimedResult claim, uint64_t local_digest, std::function<void()> on_saved,
                         std::function<void(bool is_origin_right)> on_verdict) override;
 

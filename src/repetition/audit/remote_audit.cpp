@@ -152,7 +152,7 @@ void RemoteAudit::handle_completion(SiteId server, std::vector<uint64_t> digests
   if (!digests.empty() || excluded_sites_.size() > kMaxFailedSiteCount) {
     has_ended_ = true;
     const auto on_end = options_.on_end;
-    return on_end(/*is_compared=*/!digests.empty());
+    return on_end(digests.empty() ? kNoDigest : digests.front());
   }
   request_run();
   handle_view_change();

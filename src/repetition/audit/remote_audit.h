@@ -21,7 +21,7 @@ class RemoteAudit final : private RemoteRepetition::Listener {
     /// May replace the large inputs of the first run, if that goes to the backup, by references.
     std::function<void(repetition::Start& start)> insert_references;
     /// See ResultChecker::confirm_result(). It may destroy the audit.
-    std::function<void(bool is_compared)> on_end;
+    std::function<void(uint64_t digest)> on_end;
     std::function<void()> on_auditor_loss;  ///< has_auditor() has become false.
     std::function<void()> on_damage;        ///< No site can run the audit, since its inputs are damaged.
   };

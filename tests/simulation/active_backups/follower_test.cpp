@@ -39,8 +39,11 @@ class ActiveBackup : public testing::Test {
     options.site_count = site_count;
     options.executor = {.min_task_duration = kCallTime, .max_task_duration = kCallTime};
     options.select_error = [this](size_t index, const Task& task) {
-      sites_by_frame_[task.frame].insert(index);
-      return uint8_t{0};
+      std::set<size_t>& sites = sites_by_frame_[task.frame];
+      sites.insert(index);
+      const bool is_wrong = index == wrong_site_index_ && sites.size() == 2;
+      wrong_site_index_ = is_wrong ? std::nullopt : wrong_site_index_;
+      return static_cast<uint8_t>(is_wrong);
     };
     fixture_.emplace(options);
     program_ = fixture_->client.submit_program(make_ring(true));
@@ -83,6 +86,7 @@ class ActiveBackup : public testing::Test {
   }
 
   std::map<FrameId, std::set<size_t>> sites_by_frame_;
+  std::optional<size_t> wrong_site_index_;  ///< Its next repetition gives a wrong result.
   std::optional<DataflowFixture> fixture_;
   ProgramUid program_;
 };
@@ -168,15 +172,42 @@ TEST_F(ActiveBackup, SlowBackupThrottlesItsPrimary) {
   expect_verified_output();
 }
 
-TEST_F(ActiveBackup, BackupWithoutWorkersRepeatsOnOtherSites) {
-  // The only sites of the second zone have no workers, and a backup is never in its primary's zone.
-  start_program(5, {.configure_site = [](size_t index, MembershipOptions& options) {
-                  options.worker_count = index < 3 ? 1 : 0;
-                  options.zone = index < 3 ? "office" : "basement";
+TEST_F(ActiveBackup, BackupWithBrokenWorkersRepeatsOnOtherSites) {
+  std::optional<size_t> backup;
+  start_program(5, {.select_worker_fault = [&backup](size_t index, const Task& /*task*/) {
+                  return WorkerFault{index == backup ? WorkerFault::Kind::kKill : WorkerFault::Kind::kNone};
                 }});
   run_for(3s);
-  ASSERT_GE(find_busiest_pair().second, 3);
+  backup = find_busiest_pair().second;
   expect_verified_output();
+}
+
+TEST_F(ActiveBackup, LogOutlastsADrainToSitesWithoutWorkers) {
+  start_program(7, {.configure_site = [](size_t index, MembershipOptions& options) {
+                  options.worker_count = index < 3 ? 0 : 1;
+                  options.is_always_on = index < 3;
+                }});
+  run_for(5s);
+  for (size_t index = 3; index < 7; ++index) {
+    get_cluster().stop_site(index);
+  }
+  for (size_t index = 3; index < 7; ++index) {
+    ASSERT_TRUE(get_cluster().wait_until_exited(index));
+  }
+  run_for(10s);
+  ASSERT_LT(count_fault_point("follower.task_repeated"), count_fault_point("lineage.task_logged"));
+  for (int count = 0; count < 3; ++count) {
+    get_cluster().add_site();
+  }
+  expect_verified_output();
+}
+
+TEST_F(ActiveBackup, BackupDiscardsItsOwnWrongResult) {
+  start_program(4);
+  run_for(3s);
+  wrong_site_index_ = find_busiest_pair().second;
+  expect_verified_output();
+  EXPECT_EQ(count_fault_point("follower.result_disputed"), 1);
 }
 
 }  // namespace
