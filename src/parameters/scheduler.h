@@ -9,10 +9,10 @@ namespace neap::parameters {
 NEAP_PARAMETER(Duration, time_slice, 50ms, 1ms, 500ms);
 /// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
 NEAP_PARAMETER(Duration, min_backfill_time, 2ms, 100us, 20ms);
-/// Above 1, backfill leaves workers free for spanning collections, and its parallel loops use their cores: this many
-/// for a task, on average. A divided task costs about 9% more, so raise it only if backfill tasks are much longer than
-/// the rounds of a spanning collection (journal/night-waiting.md).
-NEAP_PARAMETER(double, max_backfill_thread_count, 1, 1, 8);
+/// Backfill that is ahead of a spanning collection leaves workers free, whose cores the parallel loops of both use. A
+/// divided task costs about 9% more, so it gets one thread for each such fraction of its rounds that it leads by.
+NEAP_PARAMETER(double, backfill_lead_per_thread, 0.04, 0.005, 1);
+NEAP_PARAMETER(double, max_backfill_thread_count, 4, 1, 8);
 /// A replay that has found no free worker for this long runs on other sites, although its inputs must then travel.
 NEAP_PARAMETER(Duration, max_replay_wait, 2s, 50ms, 8s);
 /// A site with no free workers has other sites run at most this many of its replayed tasks at once.

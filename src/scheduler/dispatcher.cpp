@@ -95,12 +95,13 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
 }
 
 size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {
-  if (runner.get_mean_run_time() < parameters::min_backfill_time ||
-      compute_lead_fraction(runner, runners_) < kLeadFractionUnit) {
+  const double lead_fraction = compute_lead_fraction(runner, runners_);
+  if (runner.get_mean_run_time() < parameters::min_backfill_time || lead_fraction < kLeadFractionUnit) {
     return SIZE_MAX;
   }
-  const double thread_count =
-      std::min(programs_.at(runner.get_link().get_id().program).thread_count, parameters::max_backfill_thread_count);
+  const double thread_count = std::min(
+      programs_.at(runner.get_link().get_id().program).thread_count,
+      std::clamp(lead_fraction / parameters::backfill_lead_per_thread, 1.0, parameters::max_backfill_thread_count));
   return static_cast<size_t>(std::ceil(get_worker_count() / thread_count));
 }
 
