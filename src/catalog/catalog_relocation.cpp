@@ -46,9 +46,8 @@ void CatalogShard::handle_relocations() {
   restorer_.handle_view_change();
   adopter_.handle_view_change();
   for (const auto& [program, home] : *context_.membership.get_view().program_homes) {
-    if (const auto found = programs_.find(program);
-        found != programs_.end() &&
-        found->second.get_checkpointer().get_state().relocation_count < home.relocation_count) {
+    if (home.relocation_count > 0 && programs_.contains(program) &&
+        programs_.at(program).get_checkpointer().get_state().relocation_count < home.relocation_count) {
       drop_program(program);
     }
   }

@@ -20,6 +20,9 @@ constexpr Duration kViewIntervalPerSite = std::chrono::microseconds(100);
 constexpr int kViewBurstCount = 8;
 /// A slower bucket applies while no shard is stalled by a failure, a leave or a change of its primary.
 constexpr Duration kRoutineViewIntervalPerSite = std::chrono::microseconds(400);
+/// Each catalog shard visits all program entries in each view, and each program changes its entry twice.
+constexpr Duration kRoutineViewIntervalPerProgram = std::chrono::microseconds(200);
+constexpr ptrdiff_t kUnpacedProgramCount = 64;
 constexpr Duration kMaxRoutineViewInterval = std::chrono::milliseconds(200);
 /// A new entry would make the successor's log too short to win, so proposals pause for this long after a transfer.
 constexpr Duration kTransferPause = std::chrono::milliseconds(300);
@@ -288,8 +291,10 @@ void ViewCoordinator::propose_view() {
   };
   take_token(next_view_time_, kViewIntervalPerSite * std::ssize(draft.sites));
   if (platform_.loop.get_time() >= next_routine_view_time_) {
-    take_token(next_routine_view_time_,
-               std::min<Duration>(kRoutineViewIntervalPerSite * std::ssize(draft.sites), kMaxRoutineViewInterval));
+    const Duration interval =
+        std::max(kRoutineViewIntervalPerSite * std::ssize(draft.sites),
+                 kRoutineViewIntervalPerProgram * (std::ssize(*draft.program_homes) - kUnpacedProgramCount));
+    take_token(next_routine_view_time_, std::min(interval, kMaxRoutineViewInterval));
   }
 }
 

@@ -47,9 +47,12 @@ void ProgramAdopter::handle_view_change() {
   }
   std::erase_if(informed_shards_, [&view](const auto& entry) { return !find_program_home(view, entry.first); });
   const CheckpointIntervals intervals = services_.get_intervals();
+  const ShardId local_shard = services_.shard.get_id();
+  // A shard adopts other shards' programs only if its predecessor is absent.
+  const bool may_adopt_others = is_catalog_shard_absent(view, local_shard == 1 ? kCatalogShardCount : local_shard - 1);
   for (const auto& [program, home] : *view.program_homes) {
-    const bool is_local = home.shard == services_.shard.get_id();
-    if (should_adopt(program, home)) {
+    const bool is_local = home.shard == local_shard;
+    if ((is_local || may_adopt_others) && should_adopt(program, home)) {
       const TimePoint start_time = services_.get_time() + (is_local ? Duration() : intervals.relocation_delay);
       Adoption& adoption = adoptions_.try_emplace(program, Adoption{home, start_time}).first->second;
       if (!adoption.transfer && !adoption.is_proposed && services_.get_time() >= adoption.start_time) {
