@@ -51,11 +51,15 @@ void ProgramCoordinator::enqueue_program() {
 }
 
 bool ProgramCoordinator::holds_slot() const {
-  return std::ranges::any_of(runs_, [](const RunCoordinator& run) {
-    return std::ranges::any_of(std::views::values(run.get_detector().get_reports()), [](const AttemptReport& report) {
-      // A shard that has yet to report may have any number of frames.
-      return *report.has_backlog || report.attempt == AttemptId();
-    });
+  // A shard that has yet to report may have any number of frames.
+  const auto needs_worker = [](const AttemptReport& report) {
+    return *report.has_backlog || report.attempt == AttemptId();
+  };
+  return std::ranges::any_of(runs_, [&](const RunCoordinator& run) {
+    const auto reports = std::views::values(run.get_detector().get_reports());
+    // A run with no frames left waits for its audits, which need workers too.
+    return std::ranges::any_of(reports, needs_worker) ||
+           (!reports.empty() && std::ranges::count(reports, 0, &AttemptReport::frame_count) == std::ssize(reports));
   });
 }
 
