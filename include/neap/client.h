@@ -297,6 +297,13 @@ class NEAP_CLIENT_API Client {
   /// quarantined.
   void read_output(std::string_view program_id, const OutputHandler& on_output);
   std::vector<ProgramOutput> get_output(std::string_view program_id);
+  /// Passes the values that a running or succeeded program has emitted since `cursor` to `on_output`, in no particular
+  /// order, and advances `cursor`, which is empty at first. A verified program has none until it has succeeded. Until
+  /// then, those of any other program are provisional: if a rollback or a failover has made the earlier ones void, it
+  /// calls `on_restart`, and passes all values again. Once the program has succeeded, a further call makes the values
+  /// since the last restart equal to its output.
+  void read_early_output(std::string_view program_id, std::string& cursor, const OutputHandler& on_output,
+                         const std::function<void()>& on_restart);
   /// Returns the resulting state. A program that has already ended stays as it is.
   ProgramInfo cancel_program(std::string_view program_id);
   /// Deletes the record and the output of a program that has ended.

@@ -12,6 +12,8 @@
 #include "base/appended_field.h"
 #include "base/buffer.h"
 #include "catalog/usage_protocol.h"
+#include "checkpoint/stored_object.h"
+#include "program/result_block.h"
 #include "replication/value_parts.h"
 #include "task/item_id.h"
 #include "task/log_tail.h"
@@ -134,6 +136,16 @@ struct ExplainProgram {  // -> Explanation
 struct GetOutput {  // -> OutputPage
   ProgramUid program;
   std::string cursor;  ///< Empty for the first page.
+  /// Asks for the values that a program has so far, in the order of their arrival, whether or not it has ended. The
+  /// last page then has a cursor too.
+  bool is_early = false;
+};
+
+/// The gateway serves it from the block's holders, so it needs no catalog shard.
+struct GetResultBlock {  // -> ResultBlock
+  ProgramUid owner;
+  StoredObject block;
+  ShardId catalog_shard = kNoShard;  ///< A client prefers its primary as the gateway, which spreads the blocks.
 };
 
 struct ListPrograms {  // -> ProgramList
@@ -190,7 +202,7 @@ struct ReportSiteFailure {  // -> Done
 using Request =
     std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
                  CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart, GetModule,
-                 ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage, PinBody>;
+                 ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage, PinBody, GetResultBlock>;
 
 struct Done {};
 
@@ -281,9 +293,28 @@ struct OutputEntry {
   Buffer value;
 };
 
+/// Replaces the value of an OutputEntry.
+struct StoredValue {
+  uint32_t entry_index = 0;
+  uint32_t block_index = 0;
+  BlockRange range;
+  Uid hash;  ///< See hash_output_value().
+};
+
+struct StoredBlock {
+  StoredObject object;
+  uint64_t value_count = 0;  ///< On all pages.
+  uint64_t byte_count = 0;
+};
+
 struct OutputPage {
   std::vector<OutputEntry> entries;
-  std::string next_cursor;  ///< Empty on the last page.
+  std::string next_cursor;                 ///< Empty on the last page.
+  std::vector<StoredValue> stored_values;  ///< In the order of `entries`.
+  std::vector<StoredBlock> blocks;         ///< In the order of their first values.
+  // With GetOutput::is_early.
+  bool is_restart = false;  ///< The cursor is void, and this is a first page.
+  bool has_more = false;
 };
 
 /// The relocated programs in the view of a shard; see client/shard_listing.h.
@@ -349,6 +380,6 @@ struct History {
 };
 
 using Reply = std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage,
-                           ProgramList, History, OutdatedWrite, BodyPinned>;
+                           ProgramList, History, OutdatedWrite, BodyPinned, ResultBlock>;
 
 }  // namespace neap::catalog

@@ -27,7 +27,8 @@ void CatalogShard::adopt_program(const ProgramUid& program, const ProgramManifes
   drop_program(program);
   archiver_.restore_inputs(inputs);
   programs_.try_emplace(program, context_, manifest.record, manifest.state, RecordMap())
-      .first->second.resume_relocated_program(manifest.outputs);
+      .first->second.resume_relocated_program(manifest);
+  output_repairer_.schedule_scan();
 }
 
 bool CatalogShard::is_record_absent(const ProgramUid& program) const {
@@ -106,9 +107,10 @@ void CatalogShard::handle_inputs_check(ShardId sender, const InputsCheck& check)
 }
 
 bool CatalogShard::awaits_result_copies() const {
-  return std::ranges::any_of(programs_, [](const auto& entry) {
+  const auto awaits_copy = [](const auto& entry) {
     return entry.second.has_ended() && entry.second.get_checkpointer().awaits_result_copy();
-  });
+  };
+  return std::ranges::any_of(programs_, awaits_copy) || output_repairer_.awaits_copies();
 }
 
 void CatalogShard::check_result_copies() {
@@ -196,9 +198,11 @@ void CatalogShard::answer_retention_query(SiteId holder, const ProgramUid& progr
   if (is_record_absent(program)) {
     return;
   }
-  const auto found = programs_.find(program);
-  const auto reply = found == programs_.end() ? checkpoint::RetentionReply()
-                                              : found->second.get_checkpointer().retain_objects(holder, roots);
+  checkpoint::RetentionReply reply;
+  if (const auto found = programs_.find(program); found != programs_.end()) {
+    reply = found->second.get_checkpointer().retain_objects(holder, roots);
+    output_repairer_.retain_blocks(program, holder, roots, reply);
+  }
   context_.shard.call_when_saved(
       [this, holder, program, reply] { context_.checkpoint_store->send_retention(holder, program, reply); });
 }

@@ -134,6 +134,7 @@ void CatalogShard::handle_view_change() {
     coordinator.handle_view_change();
   }
   check_result_copies();
+  output_repairer_.schedule_scan();
 }
 
 RunCoordinator* CatalogShard::find_run(const AttemptId& attempt) {
@@ -151,6 +152,14 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
   std::visit(
       Overloaded{[&](ItemMessage& content) { handle_item_message(sender, content); },
                  [&](AttemptReport& report) { handle_report(sender, report); },
+                 [&](OutputBatch& batch) {
+                   if (RunCoordinator* run = find_run(batch.attempt)) {
+                     if (batch.block) {
+                       output_repairer_.schedule_scan();
+                     }
+                     run->get_output().add_batch(std::move(batch));
+                   }
+                 },
                  [&](AttemptOutput& output) {
                    if (RunCoordinator* run = find_run(output.attempt)) {
                      run->get_output().add_entry(std::move(output));
@@ -279,7 +288,7 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
         schedule_result_repair({});
         responder(catalog::Done{});
       },
-      [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get.cursor)); },
+      [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get)); },
       [&](const catalog::RemoveProgram& remove) { remove_program(remove.program, std::move(responder)); }}(request);
 }
 
@@ -338,7 +347,7 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                           history_.add_usage(report);
                           responder(catalog::Done{});
                         },
-                        [](catalog::GetHistory& /*answered*/) {},
+                        [](catalog::GetHistory& /*answered*/) {}, [](catalog::GetResultBlock& /*for_gateway*/) {},
                         [&](auto& other) { handle_program_request(other, std::move(responder)); }},
              request);
 }
@@ -437,6 +446,9 @@ void CatalogShard::remove_program(const ProgramUid& program, Responder responder
                              fmt::format("program {} has not ended: cancel it first", format_uid(program))});
   }
   std::set<SiteId> holders = coordinator.get_checkpointer().list_holders();
+  for (const StoredObject& block : coordinator.get_output().list_blocks()) {
+    holders.insert(block.holders.begin(), block.holders.end());
+  }
   coordinator.erase_records();
   ended_programs_.insert({program});
   programs_.erase(program);

@@ -6,6 +6,7 @@
 #include "catalog/checkpoints/input_archiver.h"
 #include "catalog/checkpoints/program_restorer.h"
 #include "catalog/name_table.h"
+#include "catalog/output_repairer.h"
 #include "catalog/program_coordinator.h"
 #include "program/salvage.h"
 #include "program/shared_items.h"
@@ -28,7 +29,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   void handle_view_change();
   /// Tells `holder` which of its stored objects of `program` are still needed.
   void answer_retention_query(SiteId holder, const ProgramUid& program, const std::set<BlockId>& roots);
-  /// Returns whether a result is on the shard's replicas only, and is about to get a third copy.
+  /// Returns whether a result or one of its blocks lacks its third copy, and is about to get it.
   bool awaits_result_copies() const;
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
 
@@ -96,6 +97,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items(), bodies_};
   ProgramAdopter adopter_{context_.get_checkpoint_services(), *this};
   ProgramRestorer restorer_;
+  OutputRepairer output_repairer_{context_.get_checkpoint_services(), programs_};
   /// The replies that await a current view. A responder must not outlive the shard, so the membership holds none.
   std::shared_ptr<std::deque<Callback>> unconfirmed_replies_ = std::make_shared<std::deque<Callback>>();
   size_t confirming_reply_count_ = 0;  ///< The first of them, which the pending synchronization covers.

@@ -1,6 +1,7 @@
 #include "catalog/gateway.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -39,8 +40,13 @@ PendingSend await_send_capacity(Messenger& messenger, SiteId receiver, Priority 
 
 }  // namespace
 
-Gateway::Gateway(Platform& platform, const Membership& membership, Messenger& messenger, ShardFinder find_shard)
-    : platform_(platform), membership_(membership), messenger_(messenger), find_shard_(std::move(find_shard)) {
+Gateway::Gateway(Platform& platform, const Membership& membership, Messenger& messenger,
+                 CheckpointStore* checkpoint_store, ShardFinder find_shard)
+    : platform_(platform),
+      membership_(membership),
+      messenger_(messenger),
+      checkpoint_store_(checkpoint_store),
+      find_shard_(std::move(find_shard)) {
   messenger.set_message_handler(Service::kGateway, [this](const ProcessId& sender, const Message& message) {
     auto decoded = decode<GatewayMessage>(message);
     std::visit(Overloaded{[&](ForwardedRequest& request) { handle_request(sender.site, request); },
@@ -59,12 +65,39 @@ Gateway::RequestId Gateway::submit_request(catalog::Request request, ReplyHandle
     outgoing.timer.start({}, [this, id, failure = *std::move(failure)] { complete_request(id, failure); });
     return id;
   }
+  if (const auto* get = std::get_if<catalog::GetResultBlock>(&request)) {
+    load_block(outgoing, *get);
+    return id;
+  }
   outgoing.shard = get_request_shard(request);
   outgoing.program = get_request_program(request);
   outgoing.message =
       encode(GatewayMessage(ForwardedRequest{membership_.get_local_process().incarnation, id, std::move(request)}));
   send_request(outgoing);
   return id;
+}
+
+void Gateway::load_block(OutgoingRequest& request, const catalog::GetResultBlock& get) {
+  const catalog::Failure failure{
+      catalog::Failure::Code::kLost,
+      fmt::format("no site has an intact copy of a block of the output of program {}, or it has been removed",
+                  format_uid(get.owner))};
+  if (checkpoint_store_ == nullptr) {
+    return request.timer.start({}, [this, id = request.id, failure] { complete_request(id, failure); });
+  }
+  request.block_holders = get.block.holders;
+  request.block_load = checkpoint_store_->load_object(
+      get.owner, get.block, [this, id = request.id, failure](const std::optional<Message>& contents) {
+        catalog::Reply reply = failure;
+        try {
+          if (contents) {
+            reply = decode<ResultBlock>(*contents);
+          }
+        } catch (const DecodeError&) {
+          reply = catalog::Failure{catalog::Failure::Code::kInvalidRequest, "the object is not a block of output"};
+        }
+        complete_request(id, std::move(reply));
+      });
 }
 
 ShardId Gateway::resolve_shard(ShardId shard, const std::optional<ProgramUid>& program) const {
@@ -147,6 +180,13 @@ std::string Gateway::explain_request(RequestId id) const {
     return "";
   }
   const View& view = membership_.get_view();
+  if (found->second.block_load) {
+    std::string reason = "a block of the output is being read from";
+    for (const SiteId holder : found->second.block_holders) {
+      reason += fmt::format(" {}{}", describe_site(view, holder), view.is_site_live(holder) ? "" : " (absent)");
+    }
+    return reason;
+  }
   if (std::string reason = explain_shard(view, resolve_shard(found->second.shard, found->second.program));
       !reason.empty()) {
     return reason;

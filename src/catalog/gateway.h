@@ -20,6 +20,7 @@
 namespace neap {
 
 class CatalogShard;
+class CheckpointStore;
 
 class Gateway {
  public:
@@ -28,7 +29,9 @@ class Gateway {
   /// Returns null unless this site is the primary of the catalog shard.
   using ShardFinder = std::function<CatalogShard*(ShardId shard)>;
 
-  Gateway(Platform& platform, const Membership& membership, Messenger& messenger, ShardFinder find_shard);
+  /// `checkpoint_store` is null where no checkpoints are taken.
+  Gateway(Platform& platform, const Membership& membership, Messenger& messenger, CheckpointStore* checkpoint_store,
+          ShardFinder find_shard);
 
   /// These three are as in Engine.
   RequestId submit_request(catalog::Request request, ReplyHandler on_reply);
@@ -72,6 +75,8 @@ class Gateway {
     uint32_t retry_count = 0;
     uint32_t send_count = 0;
     PendingSend pending_send;
+    std::shared_ptr<void> block_load;  ///< Of a GetResultBlock, which has no shard.
+    std::vector<SiteId> block_holders;
     Timer timer;
   };
 
@@ -84,6 +89,7 @@ class Gateway {
   };
 
   ShardId resolve_shard(ShardId shard, const std::optional<ProgramUid>& program) const;
+  void load_block(OutgoingRequest& request, const catalog::GetResultBlock& get);
   void send_request(OutgoingRequest& request);
   void schedule_poll(OutgoingRequest& request, Duration delay);
   void handle_poll(SiteId sender, const RequestPoll& poll);
@@ -96,6 +102,7 @@ class Gateway {
   Platform& platform_;
   const Membership& membership_;
   Messenger& messenger_;
+  CheckpointStore* checkpoint_store_;
   ShardFinder find_shard_;
   RequestId last_request_id_ = 0;
   std::map<RequestId, OutgoingRequest> outgoing_requests_;

@@ -265,7 +265,7 @@ void ProgramCoordinator::close_program(Outcome outcome, bool is_confirmed) {
 }
 
 void ProgramCoordinator::publish_outcome() {
-  if (!checkpointer_.close_program()) {
+  if (!checkpointer_.close_program() || awaits_output_copies()) {
     return;
   }
   record_.state = ProgramState::kEnded;

@@ -48,6 +48,7 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   bool has_started() const override { return record_.runs.front().attempt_count > 0; }
   /// Returns null unless `attempt` is the current one of an unfinished run.
   RunCoordinator* find_run(const AttemptId& attempt);
+  ProgramOutput& get_output() { return runs_.front().get_output(); }
   ProgramCheckpointer& get_checkpointer() { return checkpointer_; }
   const ProgramCheckpointer& get_checkpointer() const { return checkpointer_; }
 
@@ -62,7 +63,7 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   void handle_report(RunCoordinator& run, ShardId sender, AttemptReport report);
 
   // program_requests.cpp
-  catalog::Reply read_output(const std::string& cursor);
+  catalog::Reply read_output(const catalog::GetOutput& request);
   void wait_for_end(std::optional<Duration> timeout, Responder responder);
   void explain_program(Responder responder);
 
@@ -72,9 +73,13 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   /// After a recovery with no reset, in which a copy may be stale unnoticed: takes the inputs from their stored copies.
   void restore_inputs();
   void handle_lost_inputs();
+  /// No site has a block of the output.
+  void handle_lost_output();
+  /// The blocks of the output may have got the copies that the outcome waits for.
+  void handle_output_copies();
   ProgramManifest make_manifest(const CheckpointState& state) const override;
   /// To be called after construction from the record and the state of a manifest.
-  void resume_relocated_program(const std::vector<AttemptOutput>& outputs);
+  void resume_relocated_program(const ProgramManifest& manifest);
 
  private:
   /// A request that is answered by a timeout, or earlier when the program ends or all participants answer `probe_id`.
@@ -116,6 +121,7 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   void handle_archive_progress() override;
 
   // program_resumption.cpp
+  bool awaits_output_copies();
   void roll_back_runs(const std::string& reason, bool includes_finished_runs = false);
 
   Context context_;

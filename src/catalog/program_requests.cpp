@@ -33,7 +33,11 @@ catalog::ProgramStatus ProgramCoordinator::get_status_with_log() const {
   return status;
 }
 
-catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
+catalog::Reply ProgramCoordinator::read_output(const catalog::GetOutput& request) {
+  if (request.is_early && !has_ended()) {
+    return record_.runs.front().role == RunRole::kUnverified ? get_output().read_early_page(request.cursor)
+                                                             : catalog::OutputPage();
+  }
   if (!has_ended() || record_.outcome.phase != catalog::ProgramPhase::kSucceeded) {
     return catalog::Failure{catalog::Failure::Code::kInvalidRequest,
                             fmt::format("program {} has no output because it has not {}", format_uid(record_.id),
@@ -44,7 +48,7 @@ catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
         catalog::Failure::Code::kLost,
         fmt::format("the output of program {} may be wrong, so run it again: {}", format_uid(record_.id), reason)};
   }
-  return runs_.front().get_output().read_page(cursor);
+  return request.is_early ? get_output().read_early_page(request.cursor) : get_output().read_page(request.cursor);
 }
 
 void ProgramCoordinator::wait_for_end(std::optional<Duration> timeout, Responder responder) {

@@ -10,13 +10,13 @@ ProgramManifest ProgramCoordinator::make_manifest(const CheckpointState& state) 
   if (state.has_result) {
     manifest.record.state = ProgramState::kClosing;  // The shard that loads a result publishes it again.
     if (record_.outcome.phase == ProgramPhase::kSucceeded) {
-      manifest.outputs = runs_.front().list_manifest_outputs(std::nullopt);
+      *manifest.output_batches = runs_.front().list_manifest_outputs(std::nullopt);
     }
     return manifest;
   }
   for (size_t index = 0; index < runs_.size(); ++index) {
     std::ranges::move(runs_[index].list_manifest_outputs(state.runs[index].checkpoint),
-                      std::back_inserter(manifest.outputs));
+                      std::back_inserter(*manifest.output_batches));
   }
   return manifest;
 }
@@ -60,11 +60,37 @@ void ProgramCoordinator::handle_lost_inputs() {
   }
 }
 
-void ProgramCoordinator::resume_relocated_program(const std::vector<AttemptOutput>& outputs) {
-  for (const AttemptOutput& output : outputs) {
-    (get_run_role(output.attempt.number) == RunRole::kDigest ? runs_.back() : runs_.front())
-        .get_output()
-        .add_entry(output);
+void ProgramCoordinator::handle_lost_output() {
+  if (record_.state == ProgramState::kRunning) {
+    runs_.front().restart_attempt("the sites with a block of its output have been absent for as long as it had run",
+                                  ResumePoint::kEntry);
+    handle_view_change();
+  }
+}
+
+bool ProgramCoordinator::awaits_output_copies() {
+  const Duration wait_time =
+      std::chrono::milliseconds(context_.platform.loop.get_unix_time_ms() - checkpointer_.get_state().end_unix_ms);
+  return record_.outcome.phase == ProgramPhase::kSucceeded &&
+         std::chrono::abs(wait_time) < CheckpointIntervals(*context_.platform.limits).max_result_delay &&
+         !get_output().has_all_copies(context_.membership.get_view());
+}
+
+void ProgramCoordinator::handle_output_copies() {
+  if (record_.state == ProgramState::kClosing) {
+    publish_outcome();
+  }
+}
+
+void ProgramCoordinator::resume_relocated_program(const ProgramManifest& manifest) {
+  const auto select_output = [this](const AttemptId& attempt) -> ProgramOutput& {
+    return (get_run_role(attempt.number) == RunRole::kDigest ? runs_.back() : runs_.front()).get_output();
+  };
+  for (const AttemptOutput& entry : manifest.outputs) {
+    select_output(entry.attempt).add_entry(entry);
+  }
+  for (const OutputBatch& batch : *manifest.output_batches) {
+    select_output(batch.attempt).add_batch(batch);
   }
   const CheckpointState& state = checkpointer_.get_state();
   if (!state.has_result) {

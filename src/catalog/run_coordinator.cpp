@@ -66,8 +66,8 @@ AttemptId RunCoordinator::get_attempt() const {
   return {program_.id, make_attempt_number(checkpointer_.get_relocation_count(), record_.role, record_.attempt_count)};
 }
 
-std::vector<AttemptOutput> RunCoordinator::list_manifest_outputs(const std::optional<Checkpoint>& checkpoint) const {
-  return output_.list_checkpoint_entries(has_finished() ? UINT64_MAX : checkpoint ? checkpoint->number : 0);
+std::vector<OutputBatch> RunCoordinator::list_manifest_outputs(const std::optional<Checkpoint>& checkpoint) const {
+  return output_.list_checkpoint_batches(has_finished() ? UINT64_MAX : checkpoint ? checkpoint->number : 0);
 }
 
 std::string RunCoordinator::describe_wait() const {
@@ -380,8 +380,10 @@ uint64_t RunCoordinator::compute_balance() const {
   for (const auto& [shard, report] : detector_.get_reports()) {
     balance -= *report.item_balance;
   }
-  for (const AttemptOutput& stored : output_.list_checkpoint_entries(UINT64_MAX)) {
-    balance -= compute_output_checksum(stored.frame, stored.depth, stored.call_index, stored.output);
+  for (const OutputBatch& batch : output_.get_batches()) {
+    for (const OutputValue& value : batch.values) {
+      balance -= compute_output_checksum(value);
+    }
   }
   return balance;
 }

@@ -57,7 +57,7 @@ class RunCoordinator final : private CheckpointHost {
   const TerminationDetector& get_detector() const { return detector_; }
   ProgramOutput& get_output() { return output_; }
   /// Returns the outputs that a manifest with `checkpoint` includes.
-  std::vector<AttemptOutput> list_manifest_outputs(const std::optional<Checkpoint>& checkpoint) const;
+  std::vector<OutputBatch> list_manifest_outputs(const std::optional<Checkpoint>& checkpoint) const;
   RunCheckpointer& get_checkpointer() { return checkpointer_; }
   const RunCheckpointer& get_checkpointer() const { return checkpointer_; }
   /// Returns what the run waits for, apart from its shards and sites, or an empty string.

@@ -15,7 +15,7 @@ constexpr Duration kAvoidanceTime = std::chrono::seconds(10);
 ShardId find_routed_shard(const client_protocol::Request& request) {
   return client_protocol::is_catalog_request_of<catalog::PutItem, catalog::PutPart, catalog::DeleteItem,
                                                 catalog::GetItem, catalog::PutInput, catalog::GetOutput,
-                                                catalog::PinBody>(request)
+                                                catalog::PinBody, catalog::GetResultBlock>(request)
              ? get_request_shard(std::get<catalog::Request>(request))
              : kNoShard;
 }

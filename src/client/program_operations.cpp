@@ -9,6 +9,7 @@
 
 #include "client/data_set_operations.h"
 #include "client/input_upload.h"
+#include "client/output_reader.h"
 #include "client/shard_listing.h"
 #include "worker/inspection/module_inspection.h"
 
@@ -215,15 +216,30 @@ ProgramInfo wait_for_program(RequestChannel& channel, const ProgramUid& program,
 }
 
 void read_output(RequestChannel& channel, const ProgramUid& program, const Client::OutputHandler& on_output) {
+  OutputReader reader(channel, program);
   ReplyFuture next_page = channel.start_request(catalog::GetOutput{program});
   while (next_page) {
     const auto page = await_result<catalog::OutputPage>(std::exchange(next_page, nullptr));
     if (!page.next_cursor.empty()) {
       next_page = channel.start_request(catalog::GetOutput{program, page.next_cursor});
     }
-    for (const catalog::OutputEntry& entry : page.entries) {
-      on_output(entry.key, entry.value.as_string_view());
+    reader.read_page(page, on_output);
+  }
+}
+
+void read_early_output(RequestChannel& channel, const ProgramUid& program, std::string& cursor,
+                       const Client::OutputHandler& on_output, const std::function<void()>& on_restart) {
+  // A failure within a page must not make the next call pass its first values twice.
+  constexpr const char* kVoidCursor = "void";
+  for (bool has_more = true; has_more;) {
+    const auto page = channel.run_request<catalog::OutputPage>(catalog::GetOutput{program, cursor, true});
+    cursor = kVoidCursor;
+    if (page.is_restart) {
+      on_restart();
     }
+    OutputReader(channel, program).read_page(page, on_output);
+    cursor = page.next_cursor;
+    has_more = page.has_more;
   }
 }
 

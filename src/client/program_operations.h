@@ -17,6 +17,8 @@ ProgramInfo get_program(RequestChannel& channel, const ProgramUid& program);
 ProgramInfo wait_for_program(RequestChannel& channel, const ProgramUid& program,
                              const Client::ProgressHandler& on_progress, std::optional<Duration> timeout);
 void read_output(RequestChannel& channel, const ProgramUid& program, const Client::OutputHandler& on_output);
+void read_early_output(RequestChannel& channel, const ProgramUid& program, std::string& cursor,
+                       const Client::OutputHandler& on_output, const std::function<void()>& on_restart);
 std::vector<ProgramOutput> get_output(RequestChannel& channel, const ProgramUid& program);
 ProgramInfo cancel_program(RequestChannel& channel, const ProgramUid& program);
 void remove_program(RequestChannel& channel, const ProgramUid& program);

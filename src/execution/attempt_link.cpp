@@ -3,9 +3,9 @@
 #include "base/codec.h"
 #include "base/injected_defect.h"
 #include "execution/lineage/lag_throttle.h"
+#include "execution/output_spool.h"
 #include "membership/program_homes.h"
 #include "parameters/execution.h"
-#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -52,11 +52,6 @@ std::vector<Mutation> AttemptLink::make_resumed_records(const std::string& key, 
 }
 
 AttemptInfo AttemptLink::decode_info(const Message& state_record) { return decode<State>(state_record).info; }
-
-bool AttemptLink::is_throttled() {
-  return throttle_.is_throttled() || backlog_throttle_.is_paused() ||
-         (lag_throttle_ != nullptr && lag_throttle_->is_throttled());
-}
 
 void AttemptLink::record_cut(CutId cut) {
   state_.checkpoint_context->last_cut = cut;
@@ -157,14 +152,10 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     *state_.entry_site = membership_.get_local_process().site;
     is_state_changed_ = true;
   }
-  for (size_t index = 0; index < result.outputs.size(); ++index) {
-    NEAP_DEFECT_FALSIFIES("wrong_output", result.outputs[index].value);
-    if (get_run_role(id_.number) == RunRole::kDigest) {
-      result.outputs[index].value = hash_output_value(result.outputs[index].value);
-    }
-    send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index]),
-                                  AppendedField(get_last_cut().number)});
+  for ([[maybe_unused]] TaskOutput& output : result.outputs) {
+    NEAP_DEFECT_FALSIFIES("wrong_output", output.value);
   }
+  output_spool_->add_outputs(frame, result.outputs);
   for (std::string& name : result.resolved_names) {
     if (auto& names = state_.info.item_names;
         names.size() < AttemptInfo::kMaxItemNameCount && std::ranges::count(names, name) == 0) {
@@ -221,6 +212,12 @@ void AttemptLink::fail_program(std::string error, const LogTail& task_log) {
     unreported_log_.add_tail(task_log);
     send_to_catalog(AttemptFailure{id_, std::move(error), std::exchange(unreported_log_, {})});
   }
+}
+
+bool AttemptLink::is_throttled() {
+  return throttle_.is_throttled() || backlog_throttle_.is_paused() ||
+         (lag_throttle_ != nullptr && lag_throttle_->is_throttled()) ||
+         (output_spool_ != nullptr && output_spool_->is_full());
 }
 
 void AttemptLink::schedule_report(bool is_passive, size_t frame_count) {

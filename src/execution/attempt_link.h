@@ -14,6 +14,7 @@
 namespace neap {
 
 class LagThrottle;
+class OutputSpool;
 
 /// One shard's communication for one attempt: it counts the messages to and from peers, and reports to the program's
 /// catalog shard (see termination_detector.h).
@@ -83,6 +84,8 @@ class AttemptLink {
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
   /// See dataflow_ledger.h.
   void add_to_balance(uint64_t checksum);
+  /// `spool` takes the output of record_result(). It is null during a replay.
+  void set_output_spool(OutputSpool* spool) { output_spool_ = spool; }
   void send_name_registration(std::string name);
 
   /// Fails the program. The shard runs no more of its frames.
@@ -139,6 +142,7 @@ class AttemptLink {
   ChannelThrottle throttle_{shard_};
   BacklogThrottle backlog_throttle_{loop_};
   LagThrottle* lag_throttle_ = nullptr;  ///< Set if the attempt has an active backup.
+  OutputSpool* output_spool_ = nullptr;
   AttemptId id_;
   std::string state_key_;
   std::string counts_key_;

@@ -20,7 +20,12 @@ double compute_remaining_fraction(const AnchorLoads::Sum& loads) {
 
 ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records,
                                    std::span<const Message> sent_messages)
-    : graph(owner.context_.services, owner.link_, owner.key_prefix_, records,
+    : outputs(owner.context_.checkpoint_store, owner.link_, owner.key_prefix_, records,
+              [this, &owner] {
+                schedule_report();
+                owner.context_.dispatcher.request_dispatch();
+              }),
+      graph(owner.context_.services, owner.link_, owner.key_prefix_, records,
             [&owner] { owner.context_.dispatcher.request_dispatch(); }),
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages,
               has_active_backup(owner.link_.get_id()) ? &owner.context_.lag_throttle : nullptr),
@@ -34,7 +39,7 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
 
 bool ShardAttempt::Execution::is_passive() {
   return graph.get_ready_queue().empty() && graph.get_ready_queue().get_frees().empty() &&
-         runner.get_run_count() == 0 && !graph.has_held_frames() &&
+         runner.get_run_count() == 0 && !graph.has_held_frames() && outputs.is_empty() &&
          (lineage.is_confirmed() || NEAP_HAS_DEFECT("unconfirmed_output")) &&
          (graph.get_frame_count() > 0 || !required_audits.is_pending());
 }
@@ -45,6 +50,7 @@ void ShardAttempt::Execution::schedule_report() {
     if (!lineage.is_confirmed() && lineage.has_uncollected_tasks()) {
       runner.get_link().get_shard().call_when_saved([] {});  // The attempt may end as soon as the backup has them.
     }
+    outputs.handle_empty_shard();
   }
   runner.get_link().schedule_report(is_passive(), graph.get_frame_count());
 }
@@ -185,6 +191,7 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
                                            execution_->lineage.get_window()->get_unrepeated_count()));
     }
     *report.item_balance = report.frame_count == 0 ? graph.get_ledger().compute_item_balance(graph.get_items()) : 0;
+    execution_->outputs.describe_uploads(report.details);
   }
   if (report.frame_count == 0) {
     execution_->required_audits.describe_audits(report.details);
@@ -206,10 +213,11 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
 Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
   parked_envelopes_.collect_changes(mutations);  // A handled envelope exposes the link, so its effects follow.
   if (is_replaying() || (context_.policy.may_defer && !link_.is_exposed() && !recorder_.needs_batch() &&
-                         !has_active_backup(link_.get_id()) && execution_->batch_pacer.defer_batch())) {
+                         !has_active_backup(link_.get_id()) && !execution_->outputs.has_changes() &&
+                         execution_->batch_pacer.defer_batch())) {
     return {};
   }
-  auto& [graph, lineage, required_audits, runner, batch_pacer] = *execution_;
+  auto& [outputs, graph, lineage, required_audits, runner, batch_pacer] = *execution_;
   const size_t first_index = mutations.size();
   recorder_.prepare_batch(lineage);
   link_.collect_changes(mutations);
@@ -229,6 +237,7 @@ Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
        .attempt_core_count = link_.get_peak_core_share(),
        .remaining_fraction =
            has_wrong_result ? 1 : compute_remaining_fraction(graph.get_placement().get_loads().get_total())});
+  outputs.collect_changes(mutations);
   const auto batch = std::span(mutations).subspan(first_index);
   batch_pacer.record_batch(batch);
   if (!execution_->has_short_task_backlog()) {

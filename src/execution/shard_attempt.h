@@ -5,6 +5,7 @@
 #include "execution/frames/frame_runner.h"
 #include "execution/lineage/attempt_replay.h"
 #include "execution/lineage/parked_envelopes.h"
+#include "execution/output_spool.h"
 #include "memory/record_key.h"
 #include "program/run_role.h"
 
@@ -88,6 +89,7 @@ class ShardAttempt {
     /// Returns whether there is a backlog of tasks so short that batches would take most of the site's time.
     bool has_short_task_backlog();
 
+    OutputSpool outputs;
     FrameGraph graph;
     LineageLog lineage;
     RequiredAudits required_audits;

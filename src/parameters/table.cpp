@@ -42,6 +42,7 @@ bool add_parameter(std::string_view name, Value& value, std::type_identity_t<Val
 #include "parameters/execution.h"
 #include "parameters/lineage.h"
 #include "parameters/membership.h"
+#include "parameters/output.h"
 #include "parameters/placement.h"
 #include "parameters/program_queue.h"
 #include "parameters/repetition.h"

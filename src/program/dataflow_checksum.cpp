@@ -14,10 +14,10 @@ uint64_t compute_token_checksum(const FrameId& frame, uint64_t frame_checksum, u
   return hash_words(frame.high, frame.low, frame_checksum, slot_index, depth, compute_value_checksum(value));
 }
 
-uint64_t compute_output_checksum(const FrameId& frame, uint64_t depth, uint64_t call_index, const TaskOutput& output) {
-  const Uid key_hash = hash_text(output.key);
-  return hash_words(frame.high, frame.low, depth, call_index, key_hash.high, key_hash.low,
-                    compute_value_checksum(output.value));
+uint64_t compute_output_checksum(const OutputValue& value) {
+  const Uid key_hash = hash_text(value.key);
+  return hash_words(value.frame.high, value.frame.low, value.depth, value.call_index, key_hash.high, key_hash.low,
+                    value.compute_hash().low);
 }
 
 }  // namespace neap

@@ -26,6 +26,6 @@ uint64_t compute_frame_checksum(const FrameId& id, const FrameSpec& spec, uint64
 /// `frame_checksum` is that of a keyed frame, which no commit creates, and is 0 for any other.
 uint64_t compute_token_checksum(const FrameId& frame, uint64_t frame_checksum, uint32_t slot_index, uint64_t depth,
                                 const Buffer& value);
-uint64_t compute_output_checksum(const FrameId& frame, uint64_t depth, uint64_t call_index, const TaskOutput& output);
+uint64_t compute_output_checksum(const OutputValue& value);
 
 }  // namespace neap

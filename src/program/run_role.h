@@ -29,12 +29,6 @@ inline bool has_active_backup(const AttemptId& attempt) {
   return get_run_role(attempt.number) == RunRole::kActiveBackup;
 }
 
-/// Returns what a digest run sends in place of `value`.
-inline Buffer hash_output_value(const Buffer& value) {
-  const Uid hash = hash_bytes(value.as_span());
-  return Buffer::copy_from(std::as_bytes(std::span(&hash, 1)));
-}
-
 /// Returns whether `attempt` is the first of its run, and so needs few required audits. Unless a run on other sites
 /// confirms it, its output is published only if one site has computed all of it.
 inline bool is_verified_run(const AttemptId& attempt) {

@@ -16,6 +16,7 @@
 #include "program/checkpoint_context.h"
 #include "program/frame.h"
 #include "program/item_use.h"
+#include "program/result_block.h"
 #include "replication/shard_reset.h"
 
 namespace neap {
@@ -164,6 +165,27 @@ struct AttemptReport {
   AppendedField<bool> has_backlog;  ///< Ready frames wait for a worker.
 };
 
+/// The first four fields give the order of a program's output.
+struct OutputValue {
+  Uid compute_hash() const { return hash ? *hash : hash_output_value(bytes); }
+
+  std::string key;
+  uint64_t depth = 0;
+  FrameId frame;
+  uint64_t call_index = 0;
+  Buffer bytes;
+  std::optional<Uid> hash;          ///< Replaces `bytes` in a digest run, and for a value in a block.
+  std::optional<BlockRange> range;  ///< Set if the value is in the batch's block.
+};
+
+struct OutputBatch {
+  AttemptId attempt;
+  uint64_t last_cut_number = 0;     ///< Only later checkpoints include the values.
+  std::vector<OutputValue> values;  ///< Not empty.
+  std::optional<StoredObject> block;
+};
+
+/// What OutputBatch was up to disk format 8.
 struct AttemptOutput {
   AttemptId attempt;
   FrameId frame;
@@ -317,11 +339,11 @@ struct UploadsCheck {
 };
 
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage =
-    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
-                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion,
-                 AttemptLoss, CutRequest, CutReport, PartReport, InputsRequest, InputsReport, PartLoadRequest,
-                 PartLoadReport, AttemptFilter, RelocationEnd, InputsCheck, UploadsCheck, ItemFragment, ChannelCounts>;
+using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
+                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
+                                  ProgramEnd, ChunkDeletion, AttemptLoss, CutRequest, CutReport, PartReport,
+                                  InputsRequest, InputsReport, PartLoadRequest, PartLoadReport, AttemptFilter,
+                                  RelocationEnd, InputsCheck, UploadsCheck, ItemFragment, ChannelCounts, OutputBatch>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

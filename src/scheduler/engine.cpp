@@ -92,7 +92,7 @@ class SiteEngine final : public Engine {
         victim_(platform, membership, messenger, dispatcher_, balancer_, gossip_, thief_),
         speed_monitor_(platform, membership, messenger, dispatcher_, balancer_, victim_),
         offloader_(platform, membership, messenger, dispatcher_),
-        gateway_(platform, membership, messenger, [this](ShardId id) {
+        gateway_(platform, membership, messenger, checkpoint_store, [this](ShardId id) {
           const auto found = catalog_shards_.find(id);
           return found == catalog_shards_.end() ? nullptr : found->second;
         }) {

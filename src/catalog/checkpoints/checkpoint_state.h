@@ -80,8 +80,9 @@ struct StoredInput {
 struct ProgramManifest {
   uint32_t format_marker = UINT32_MAX;  ///< It is 0 in disk format 8. Earlier manifests start with a size.
   ProgramRecord record;
-  std::vector<AttemptOutput> outputs;
+  std::vector<AttemptOutput> outputs;  ///< Empty from disk format 9 on.
   CheckpointState state;
+  AppendedField<std::vector<OutputBatch>> output_batches;
 };
 
 /// What the checkpoint components of one catalog shard share.

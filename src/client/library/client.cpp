@@ -182,6 +182,11 @@ void Client::read_output(std::string_view program_id, const OutputHandler& on_ou
   neap::read_output(implementation_->channel, parse_program_id(program_id), on_output);
 }
 
+void Client::read_early_output(std::string_view program_id, std::string& cursor, const OutputHandler& on_output,
+                               const std::function<void()>& on_restart) {
+  neap::read_early_output(implementation_->channel, parse_program_id(program_id), cursor, on_output, on_restart);
+}
+
 std::vector<ProgramOutput> Client::get_output(std::string_view program_id) {
   return neap::get_output(implementation_->channel, parse_program_id(program_id));
 }

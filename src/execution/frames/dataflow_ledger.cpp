@@ -52,7 +52,7 @@ uint64_t compute_produced_checksum(const FrameId& frame, uint64_t depth, const T
         compute_token_checksum(id, compute_frame_checksum(id, token.spec, 0), token.slot_index, depth + 1, token.value);
   }
   for (uint64_t index = 0; const TaskOutput& output : result.outputs) {
-    checksum += compute_output_checksum(frame, depth, index++, output);
+    checksum += compute_output_checksum({output.key, depth, frame, index++, output.value});
   }
   return checksum;
 }

@@ -66,7 +66,9 @@ std::string ProgramResult::format_output() const {
 ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
   ProgramResult result{client.run_request<catalog::ProgramStatus>(catalog::GetProgram{program})};
   if (result.status.phase == ProgramPhase::kSucceeded) {
-    result.output = client.run_request<catalog::OutputPage>(catalog::GetOutput{program}).entries;
+    read_output(client, program, [&result](std::string_view key, std::string_view value) {
+      result.output.push_back({std::string(key), Buffer::copy_from(value)});
+    });
   }
   return result;
 }

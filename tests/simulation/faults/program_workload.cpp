@@ -68,10 +68,29 @@ void ProgramWorkload::poll_status(Run& run) {
     } else {
       run.has_unverified_output = !status.verification->is_confirmed;
       send_request(run, catalog::GetOutput{run.program.id}, [this, &run, status](const catalog::Reply& page) {
-        finish_run(run, {status, std::get<catalog::OutputPage>(page).entries});
+        fetch_blocks(run, status, std::get<catalog::OutputPage>(page));
       });
     }
   });
+}
+
+void ProgramWorkload::fetch_blocks(Run& run, const catalog::ProgramStatus& status, const catalog::OutputPage& page) {
+  if (page.blocks.empty()) {
+    return finish_run(run, {status, page.entries});
+  }
+  send_request(
+      run, catalog::GetResultBlock{run.program.id, page.blocks.back().object, 1},
+      [this, &run, status, page](const catalog::Reply& reply) {
+        catalog::OutputPage rest = page;
+        rest.blocks.pop_back();
+        for (const auto& [entry_index, block_index, range, hash] : page.stored_values) {
+          if (block_index == rest.blocks.size()) {
+            rest.entries.at(entry_index).value =
+                std::get<ResultBlock>(reply).parts.at(range.part_index).get_slice(range.offset, range.byte_count);
+          }
+        }
+        fetch_blocks(run, status, rest);
+      });
 }
 
 void ProgramWorkload::finish_run(Run& run, ProgramResult result) {

@@ -41,6 +41,8 @@ class ProgramWorkload {
   void send_request(const Run& run, const catalog::Request& request, const ReplyHandler& on_reply);
   void continue_submission(Run& run, size_t step);
   void poll_status(Run& run);
+  /// Completes the entries of `page` from its blocks, and then calls finish_run().
+  void fetch_blocks(Run& run, const catalog::ProgramStatus& status, const catalog::OutputPage& page);
   void finish_run(Run& run, ProgramResult result);
   /// Returns whether a read of the output of `run` may fail with `code` and `message`, and counts it if so.
   bool accept_refusal(const Run& run, ClientError::Code code, std::string_view message);

@@ -11,6 +11,7 @@
 #include "execution/frames/anchor_placement.h"
 #include "execution/frames/element_ranges.h"
 #include "execution/frames/frame_table.h"
+#include "execution/output_spool.h"
 #include "execution/sampling/required_audits.h"
 #include "membership/view_delta.h"
 #include "replication/protocol.h"
@@ -31,6 +32,7 @@ void add_hash_samples(Samples& samples) {
   add_hash("derived_id", derive_uid({1, 2}, 3));
   add_hash("named_item_id", make_named_item_id("name"));
   add_hash("input_item_id", make_input_item_id({1, 2}, "key"));
+  add_hash("output_value", hash_output_value(Buffer::copy_from(text)));
   add_hash("catalog_shard", get_catalog_shard(Uid{1, 1001}));
 }
 
@@ -73,6 +75,9 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<ItemState>("ItemState");
   types.add_decoded_type<MovedAnchor>("MovedAnchor");
   types.add_decoded_type<NameTable::NameEntry>("NameEntry");
+  types.add_decoded_type<OutputBatch>("OutputBatch");
+  types.add_decoded_type<ResultBlock>("ResultBlock");
+  types.add_decoded_type<OutputSpool::Part>("OutputPart");
   types.add_decoded_type<OwnerMessage>("OwnerMessage");
   types.add_decoded_type<replication::PacketContents>("PacketContents");
   types.add_decoded_type<PartedValue>("PartedValue");
