@@ -1,5 +1,7 @@
 #include "job_methods.h"
 
+#include <mutex>
+
 #include "command/client/job_builder.h"
 #include "command/client/job_output.h"
 
@@ -21,14 +23,39 @@ struct FileCollector final : command::JobOutputHandler {
     }
   }
 
-  void handle_end(uint64_t index, const command::RunEnd& end) override {
+  void handle_end(uint64_t index, const command::RunEnd& end, bool is_verified) override {
     const bool is_missing = !end.missing_reason.empty();
+    results.insert(results.end(), {std::to_string(index), "is_verified", is_verified ? "1" : ""});
     results.insert(results.end(), {std::to_string(index), is_missing ? "missing_reason" : "exit_code",
                                    is_missing ? end.missing_reason : std::to_string(end.exit_code)});
   }
 
   Results results;
 };
+
+/// A reader keeps the files of the runs that await their outcome from one call to the next.
+class JobReaders {
+ public:
+  std::shared_ptr<command::JobReader> open_reader(const std::string& program_id) {
+    const std::lock_guard lock(mutex_);
+    return readers_.try_emplace(program_id, std::make_shared<command::JobReader>(program_id)).first->second;
+  }
+
+  void close_reader(const std::string& program_id) {
+    const std::lock_guard lock(mutex_);
+    readers_.erase(program_id);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<command::JobReader>> readers_;
+};
+
+JobReaders& get_job_readers() {
+  // It is never destroyed, since a daemon thread can make a call while the process exits.
+  static auto& readers = *new JobReaders();
+  return readers;
+}
 
 }  // namespace
 
@@ -66,15 +93,31 @@ Results submit_job(Client& client, ArgumentReader& arguments) {
     job.add_run(index, run_arguments,
                 std::array{command::FilePart{.path = file_name, .data = arguments.read_string()}});
   }
-  Submission submission = job.make_submission([](uint64_t /*index*/) { return false; }).value();
-  submission.is_verified = submission.is_verification_optional = is_verified;
-  return {client.submit_program(submission)};
+  return {client.submit_program(job.make_submission([](uint64_t /*index*/) { return false; }, is_verified).value())};
 }
 
-Results get_job_output(Client& client, ArgumentReader& arguments) {
+Results read_job_runs(Client& client, ArgumentReader& arguments) {
+  const std::string program_id = arguments.read_string();
+  const std::shared_ptr<command::JobReader> reader = get_job_readers().open_reader(program_id);
   FileCollector collector;
-  command::read_job_output(client, arguments.read_bytes(), collector);
-  return std::move(collector.results);
+  // It is the only way to return from a wait that outlasts outages before the program has ended.
+  struct HasRuns {};
+  try {
+    client.wait_for_program(program_id, [&](const ProgramInfo& program) {
+      reader->read_runs(client, program, collector);
+      if (!collector.results.empty()) {
+        throw HasRuns();
+      }
+    });
+  } catch (const HasRuns&) {
+    return std::move(collector.results);
+  }
+  return {};
+}
+
+Results close_job(Client& /*client*/, ArgumentReader& arguments) {
+  get_job_readers().close_reader(arguments.read_string());
+  return {};
 }
 
 }  // namespace neap::python

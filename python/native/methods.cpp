@@ -215,7 +215,8 @@ Results run_method(Client& client, std::string_view method, ArgumentReader argum
       {"get_status", get_status},
       {"pack_command", pack_command},
       {"submit_job", submit_job},
-      {"get_job_output", get_job_output},
+      {"read_job_runs", read_job_runs},
+      {"close_job", close_job},
   };
   return kMethods.at(method)(client, arguments);
 }

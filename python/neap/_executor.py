@@ -12,9 +12,9 @@ import threading
 import time
 import warnings
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple, ParamSpec, TypeVar
 
@@ -28,6 +28,8 @@ from ._records import parse_cluster_status
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+# The content of a run's files by path, among them is_verified, and exit_code or missing_reason.
+_Files = dict[str, bytearray]
 
 # Calls share a program until none has arrived for one interval.
 _COLLECTION_INTERVAL_S = 0.02
@@ -36,6 +38,8 @@ _MAX_COLLECTION_INTERVAL_COUNT = 50
 _MAX_PROGRAM_COUNT = 8
 # More batches balance uneven calls better, and start more interpreters.
 _BATCHES_PER_CORE = 4
+# A batch that is stopped or irreproducible is divided until the call at fault is alone.
+_PARTS_PER_MISSING_BATCH = 4
 # An empty pool may grow while the program waits.
 _CORE_COUNT_OF_EMPTY_POOL = 64
 
@@ -84,6 +88,24 @@ def _complete_calls(calls: list[_Call], results: bytes) -> list[_Call]:
         except Exception as unpickling_error:
             call.future.set_exception(unpickling_error)
     return []
+
+
+def _complete_batch(batch: list[_Call], files: _Files) -> list[list[_Call]]:
+    """Returns the batches in which the calls that have no result must run again."""
+    if missing_reason := files["missing_reason"].decode():
+        if len(batch) == 1:
+            batch[0].future.set_exception(CallAbortedError(f"the call {missing_reason}"))
+            return []
+        part_count = min(len(batch), _PARTS_PER_MISSING_BATCH)
+        return [batch[index::part_count] for index in range(part_count)]
+    calls = _complete_calls(batch, bytes(files["results"]))
+    message = f"the interpreter exited with code {files['exit_code'].decode()}"
+    # Only an interpreter that fails before its first call writes to stderr. It would do so again.
+    error_text = files["stderr"].decode(errors="replace")
+    failed_count = len(calls) if error_text else 1
+    for call in calls[:failed_count]:
+        call.future.set_exception(CallAbortedError(f"{message}\n{error_text}".strip()))
+    return [calls[failed_count:]] if calls[failed_count:] else []
 
 
 class Executor(concurrent.futures.Executor):
@@ -181,8 +203,8 @@ class Executor(concurrent.futures.Executor):
                 self._image_versions = versions
             return self._packed_command
 
-    def _run_program(self, batches: list[list[_Call]]) -> dict[tuple[int, str], bytearray]:
-        """Returns the content of each run's files, among them exit_code or missing_reason."""
+    def _run_program(self, batches: list[list[_Call]]) -> Generator[tuple[int, _Files], None, None]:
+        """Yields the index and the files of each run once it has ended."""
         command = self._pack_command()
         arguments: list[Argument] = [self._is_verified, len(command) // 2, *command]
         arguments += [len(TASK_ARGUMENTS), *TASK_ARGUMENTS, "calls", *map(_pickle_batch, batches)]
@@ -192,35 +214,28 @@ class Executor(concurrent.futures.Executor):
         try:
             if self._is_interrupted:
                 program.cancel()
-            if not wait_for_success(program).is_verified and self._is_verified:
-                warnings.warn("the results are not verified: no second site could compute them", RuntimeWarning)
-            results = self._connection.call_method("get_job_output", program.id)
+            while results := self._connection.call_method("read_job_runs", program.id):
+                runs: dict[int, _Files] = defaultdict(lambda: defaultdict(bytearray))
+                for index, path, data in zip(results[::3], results[1::3], results[2::3]):
+                    runs[int(bytes(index))][decode_text(path)] += bytes(data)
+                yield from runs.items()
+            wait_for_success(program)
         finally:
             with self._lock:
                 self._programs.remove(program)
+            with suppress(NeapError):
+                self._connection.call_method("close_job", program.id)
         with suppress(NeapError):
             program.remove()
-        files: dict[tuple[int, str], bytearray] = defaultdict(bytearray)
-        for index, path, data in zip(results[::3], results[1::3], results[2::3]):
-            files[int(bytes(index)), decode_text(path)] += bytes(data)
-        return files
 
     def _run_batches(self, batches: list[list[_Call]]) -> list[list[_Call]]:
-        """Returns the batches that remain, because one of their calls has ended its interpreter."""
-        files = self._run_program(batches)
+        """Returns the batches that remain, because one of their calls has ended its interpreter or is missing."""
         remaining_batches = []
-        for index, batch in enumerate(batches):
-            if missing_reason := files[index, "missing_reason"].decode():
-                if len(batch) > 1:
-                    remaining_batches += [batch[: len(batch) // 2], batch[len(batch) // 2 :]]
-                else:
-                    batch[0].future.set_exception(CallAbortedError(f"the call {missing_reason}"))
-            elif calls := _complete_calls(batch, bytes(files[index, "results"])):
-                message = f"the interpreter exited with code {files[index, 'exit_code'].decode()}"
-                # Only an interpreter that fails before its first call writes to stderr. It would do so again.
-                error_text = files[index, "stderr"].decode(errors="replace")
-                failed_count = len(calls) if error_text else 1
-                for call in calls[:failed_count]:
-                    call.future.set_exception(CallAbortedError(f"{message}\n{error_text}".strip()))
-                remaining_batches += [calls[failed_count:]] if calls[failed_count:] else []
+        must_warn = self._is_verified
+        with closing(self._run_program(batches)) as runs:
+            for index, files in runs:
+                if must_warn and "exit_code" in files and not files["is_verified"]:
+                    warnings.warn("the results are not verified: no second site could compute them", RuntimeWarning)
+                    must_warn = False
+                remaining_batches += _complete_batch(batches[index], files)
         return remaining_batches

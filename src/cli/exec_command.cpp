@@ -6,7 +6,6 @@
 
 #include <csignal>
 #include <iostream>
-#include <span>
 
 #include "cli/files.h"
 #include "cli/interrupt.h"
@@ -22,8 +21,6 @@ namespace neap::cli {
 namespace {
 
 constexpr size_t kMaxReportedRunCount = 10;
-/// The runs of a job that fails its verification are submitted again in this many programs.
-constexpr size_t kGroupCount = 16;
 
 uint64_t parse_task_timeout(const std::string& text) {
   absl::Duration timeout;
@@ -102,98 +99,31 @@ bool report_unmatched_outputs(const RunDirectories& directories, const command::
   return patterns.empty();
 }
 
-/// Waits for the program, and writes its runs if it has succeeded.
+/// Writes the runs of the program as they end, until it has ended.
 ProgramInfo collect_runs(Client& client, const ClientOptions& options, const std::string& program_id,
-                         RunDirectories& directories) {
-  ProgramInfo program = watch_program(client, options, program_id);
-  if (program.state == ProgramInfo::State::kSucceeded) {
-    command::read_job_output(client, program_id, directories);
-    directories.publish_runs(program.is_verified);
-  }
+                         RunDirectories& directories, size_t& run_count) {
+  command::JobReader reader(program_id);
+  const auto write_runs = [&](const ProgramInfo& program) {
+    reader.read_runs(client, program, directories);
+    directories.publish_runs();
+    run_count = reader.get_run_count();
+  };
+  ProgramInfo program = watch_program(client, options, program_id, [&](const ProgramInfo& current) {
+    if (!current.has_ended()) {
+      write_runs(current);
+    }
+  });
+  write_runs(program);
   return program;
 }
 
-/// A third run follows only if the first two disagree.
-bool has_failed_verification(const ProgramInfo& program) {
-  return program.state == ProgramInfo::State::kFailed && program.verification_run_count > 2;
+void check_success(const ProgramInfo& program) {
+  if (program.state != ProgramInfo::State::kSucceeded) {
+    throw CommandError(
+        is_interrupted() ? ExitCode::kInterrupted : ExitCode::kFailure,
+        fmt::format("program {} {}", program.id, program.error.empty() ? "was cancelled" : "failed: " + program.error));
+  }
 }
-
-[[noreturn]] void reject_program(const ProgramInfo& program) {
-  throw CommandError(
-      is_interrupted() ? ExitCode::kInterrupted : ExitCode::kFailure,
-      fmt::format(
-          "program {} {}{}", program.id, program.error.empty() ? "was cancelled" : "failed: " + program.error,
-          has_failed_verification(program) ? "; --local --check names a file that differs between executions" : ""));
-}
-
-/// Submits runs of a job, and writes their directories.
-struct JobSubmitter {
-  Client& client;
-  const ClientOptions& client_options;
-  const command::JobBuilder& job;
-  RunDirectories& directories;
-  bool is_verified = false;
-
-  /// `indexes` is sorted, and not empty. Returns the program's id.
-  std::string submit_runs(std::span<const uint64_t> indexes) const {
-    Submission submission =
-        job.make_submission([&](uint64_t index) { return !std::ranges::binary_search(indexes, index); })
-            .value_or(Submission{});
-    submission.is_verified = submission.is_verification_optional = is_verified;
-    return submit_interruptibly(client, submission);
-  }
-
-  /// A program is verified as a whole, so one run that is irreproducible, or that only some sites finish within its
-  /// limits, fails it. This repeats `indexes` in ever smaller groups, and leaves those of a group missing once none of
-  /// its parts succeeds. Returns whether any run has succeeded.
-  bool isolate_disagreement(std::span<const uint64_t> indexes) const {
-    const size_t group_size = (indexes.size() + kGroupCount - 1) / kGroupCount;
-    std::vector<std::pair<std::span<const uint64_t>, std::string>> groups;
-    for (size_t offset = 0; indexes.size() > 1 && offset < indexes.size(); offset += group_size) {
-      const std::span group = indexes.subspan(offset, std::min(group_size, indexes.size() - offset));
-      groups.emplace_back(group, submit_runs(group));
-    }
-    std::vector<std::span<const uint64_t>> failed_groups;
-    std::optional<ProgramInfo> other_failure;
-    // After an interrupt, each wait cancels its program.
-    for (const auto& [group, program_id] : groups) {
-      if (const ProgramInfo program = collect_runs(client, client_options, program_id, directories);
-          has_failed_verification(program)) {
-        failed_groups.push_back(group);
-      } else if (program.state != ProgramInfo::State::kSucceeded) {
-        other_failure = program;
-      }
-    }
-    if (other_failure) {
-      reject_program(*other_failure);
-    }
-    if (failed_groups.size() == groups.size()) {
-      for (const uint64_t index : indexes) {
-        directories.handle_end(
-            index,
-            {.missing_reason = "gave different results on different sites, or shared a program with a run that did"});
-      }
-      return false;
-    }
-    std::ranges::for_each(failed_groups, std::bind_front(&JobSubmitter::isolate_disagreement, this));
-    return true;
-  }
-
-  /// Throws unless some of the runs of the program, which are `indexes`, have ended or are missing.
-  void collect_program(const std::string& program_id, std::span<const uint64_t> indexes) const {
-    const ProgramInfo program = collect_runs(client, client_options, program_id, directories);
-    if (program.state == ProgramInfo::State::kSucceeded) {
-      return;
-    }
-    if (!has_failed_verification(program) || indexes.size() == 1) {
-      reject_program(program);
-    }
-    print_message(fmt::format("the sites disagree on program {}; its runs are repeated in groups", program_id));
-    if (!isolate_disagreement(indexes)) {
-      reject_program(program);
-    }
-  }
-};
 
 }  // namespace
 
@@ -247,26 +177,23 @@ ExitCode execute_commands(const ClientOptions& client_options, const ExecOptions
   Client client = options.is_local ? Client::start_local({.worker_count = options.worker_count})
                                    : Client::connect(client_options.connection);
   std::string program_id = options.resumed_program_id;
+  size_t run_count = 0;
   if (!program_id.empty()) {
-    if (const ProgramInfo program = collect_runs(client, client_options, program_id, directories);
-        !job && program.state != ProgramInfo::State::kSucceeded) {
-      reject_program(program);
+    if (const ProgramInfo program = collect_runs(client, client_options, program_id, directories, run_count); !job) {
+      check_success(program);
     }
   }
-  std::vector<uint64_t> indexes;
+  std::optional<Submission> submission;
   if (job) {
     directories.handle_fingerprint(job->compute_fingerprint());
-    for (const command::Run& run : job->get_job().runs) {
-      if (options.resumed_program_id.empty() || !directories.has_run(run.index)) {
-        indexes.push_back(run.index);
-      }
-    }
+    run_count = job->get_job().runs.size();
+    submission = job->make_submission(
+        [&](uint64_t index) { return !options.resumed_program_id.empty() && directories.has_run(index); },
+        !options.is_local && !options.skips_verification);
   }
-  if (job && !indexes.empty()) {
-    const JobSubmitter submitter{client, client_options, *job, directories,
-                                 !options.is_local && !options.skips_verification};
+  if (submission) {
     catch_interrupt(SIGINT);
-    program_id = submitter.submit_runs(indexes);
+    program_id = submit_interruptibly(client, *submission);
     if (options.is_detached) {
       client_options.is_json ? print_json({{"id", program_id}}) : void(std::cout << program_id << '\n');
       flush_confirmation(fmt::format("program {} was started", program_id));
@@ -276,7 +203,7 @@ ExitCode execute_commands(const ClientOptions& client_options, const ExecOptions
       print_message(fmt::format("started program {}", program_id));
     }
     try {
-      submitter.collect_program(program_id, indexes);
+      check_success(collect_runs(client, client_options, program_id, directories, run_count));
     } catch (const std::runtime_error& error) {
       const auto* command_error = dynamic_cast<const CommandError*>(&error);
       if (options.is_local ||
@@ -293,7 +220,6 @@ ExitCode execute_commands(const ClientOptions& client_options, const ExecOptions
     print_message("the results are not verified: they may depend on the machine, and a faulty one would go unnoticed");
   }
   Json result{{"id", program_id}, {"is_verified", is_verified}};
-  const size_t run_count = job ? job->get_job().runs.size() : directories.get_missing_reasons().rbegin()->first + 1;
   bool has_succeeded = report_runs(directories, run_count, result);
   if (job && !report_unmatched_outputs(directories, job->get_job(), result)) {
     has_succeeded = false;

@@ -32,12 +32,16 @@ void print_new_log_lines(const ProgramInfo& program, uint64_t& next_index, Progr
 }
 
 /// Shows progress and the log until the program ends, and cancels it once is_interrupted().
-ProgramInfo wait_until_ended(Client& client, const ClientOptions& options, const std::string& program_id) {
+ProgramInfo wait_until_ended(Client& client, const ClientOptions& options, const std::string& program_id,
+                             const Client::ProgressHandler& on_update = {}) {
   ProgressLine progress_line;
   uint64_t next_log_index = 0;
   const auto on_progress = [&](const ProgramInfo& program) {
     print_new_log_lines(program, next_log_index, progress_line);
     progress_line.set_text(fmt::format("{}: {}", get_state_name(program.state), format_progress(program)));
+    if (on_update) {
+      on_update(program);
+    }
     if (is_interrupted() && !program.has_ended()) {
       client.cancel_program(program_id);
     }
@@ -263,8 +267,9 @@ std::string submit_interruptibly(Client& client, const Submission& submission) {
   return submit_unless_interrupted(client, submission);
 }
 
-ProgramInfo watch_program(Client& client, const ClientOptions& options, const std::string& program_id) {
-  return wait_until_ended(client, options, program_id);
+ProgramInfo watch_program(Client& client, const ClientOptions& options, const std::string& program_id,
+                          const Client::ProgressHandler& on_update) {
+  return wait_until_ended(client, options, program_id, on_update);
 }
 
 }  // namespace neap::cli

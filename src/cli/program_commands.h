@@ -24,6 +24,7 @@ void list_programs(const ClientOptions& options);
 /// Returns the id. Throws instead of starting the program once is_interrupted().
 std::string submit_interruptibly(Client& client, const Submission& submission);
 /// Shows progress and the log until the program ends, and cancels it once is_interrupted().
-ProgramInfo watch_program(Client& client, const ClientOptions& options, const std::string& program_id);
+ProgramInfo watch_program(Client& client, const ClientOptions& options, const std::string& program_id,
+                          const Client::ProgressHandler& on_update);
 
 }  // namespace neap::cli

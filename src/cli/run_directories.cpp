@@ -45,31 +45,39 @@ void RunDirectories::handle_part(uint64_t index, std::string_view part) {
   writer_->write_part(part);
 }
 
-void RunDirectories::handle_end(uint64_t index, const command::RunEnd& end) {
+void RunDirectories::handle_end(uint64_t index, const command::RunEnd& end, bool is_verified) {
   missing_reasons_[index] = end.missing_reason;
   if (end.missing_reason.empty()) {
     handle_part(index, encode_value(std::vector<command::FilePart>{
                            {.path = "exit_code", .data = fmt::format("{}\n", end.exit_code)}}));
     std::exchange(writer_, std::nullopt)->finish_tree();
-    staged_indexes_.push_back(index);
+    staged_runs_[index] = is_verified;
   }
 }
 
-void RunDirectories::publish_runs(bool are_verified) {
-  if (!are_verified) {
-    unverified_indexes_.insert(staged_indexes_.begin(), staged_indexes_.end());
+void RunDirectories::publish_runs() {
+  if (staged_runs_.empty()) {
+    return;
+  }
+  const size_t unverified_count = unverified_indexes_.size();
+  for (const auto& [index, is_verified] : staged_runs_) {
+    if (!is_verified) {
+      unverified_indexes_.insert(index);
+    }
+  }
+  if (unverified_indexes_.size() > unverified_count) {
     write_job_file();
   }
   // One call for all runs, since each has at least three files.
   check_system_call(::syncfs(lock_.get_number()), directory_.c_str());
-  for (const uint64_t index : std::exchange(staged_indexes_, {})) {
+  for (const auto& [index, is_verified] : std::exchange(staged_runs_, {})) {
     if (fs::exists(get_path(index))) {
       // A partly deleted run must not look complete.
       command::remove_tree(get_staging_path() / "replaced");
       fs::rename(get_path(index), get_staging_path() / "replaced");
     }
     fs::rename(get_staging_path() / std::to_string(index), get_path(index));
-    if (are_verified) {
+    if (is_verified) {
       unverified_indexes_.erase(index);
     }
   }

@@ -17,9 +17,9 @@ class RunDirectories final : public command::JobOutputHandler {
   /// Creates and locks the directory. Throws if it has another job's files, or another command has locked it.
   void handle_fingerprint(std::string_view fingerprint) override;
   void handle_part(uint64_t index, std::string_view part) override;
-  void handle_end(uint64_t index, const command::RunEnd& end) override;
+  void handle_end(uint64_t index, const command::RunEnd& end, bool is_verified) override;
   /// Moves the runs that have ended since the last call to their directories.
-  void publish_runs(bool are_verified);
+  void publish_runs();
 
   std::filesystem::path get_path(uint64_t index) const { return directory_ / std::to_string(index); }
   bool has_run(uint64_t index) const { return std::filesystem::exists(get_path(index) / "exit_code"); }
@@ -36,7 +36,7 @@ class RunDirectories final : public command::JobOutputHandler {
   FileDescriptor lock_;
   std::string fingerprint_;
   std::optional<command::TreeWriter> writer_;
-  std::vector<uint64_t> staged_indexes_;
+  std::map<uint64_t, bool> staged_runs_;  ///< Whether each is verified.
   std::set<uint64_t> unverified_indexes_;
   std::map<uint64_t, std::string> missing_reasons_;
 };

@@ -57,6 +57,15 @@ std::string compute_digest(std::string_view bytes) {
   return fmt::format("{:02x}", fmt::join(compute_sha256(std::as_bytes(std::span(bytes))), ""));
 }
 
+std::string compute_run_checksum(const std::string& command_digest, const Run& run) {
+  constexpr size_t kLength = 16;
+  return compute_digest(command_digest + encode_value(run)).substr(0, kLength);
+}
+
+std::string compute_result_digest(const TreeDigests& part_digests, int32_t exit_code) {
+  return compute_digest(encode_value(std::pair(part_digests, exit_code)));
+}
+
 void TreePacker::add_file(const fs::path& source, const std::string& path, bool keeps_time) {
   add_path(path);
   const FileDescriptor file(source, O_RDONLY);

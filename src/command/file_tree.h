@@ -19,6 +19,11 @@ bool matches_pattern(const std::string& pattern, const std::string& path);
 /// Returns the SHA-256 digest of `bytes` in hexadecimal.
 std::string compute_digest(std::string_view bytes);
 
+/// `command_digest` is that of the encoded Command.
+std::string compute_run_checksum(const std::string& command_digest, const Run& run);
+/// `part_digests` are those of the parts of the run's files.
+std::string compute_result_digest(const TreeDigests& part_digests, int32_t exit_code);
+
 /// Packs files into parts of about 8 MiB. Equal files in the same order give equal parts.
 class TreePacker {
  public:

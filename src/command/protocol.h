@@ -1,17 +1,23 @@
 // Commands as tasks. Four parts take a job from a client to a process and back:
 //
 //   client/    packs the image and the files into parts, and submits them with the Job as inputs of the module.
-//   module/    is an ordinary program, which spawns one frame for each run. So stealing, retries, verification and
-//              exactly-once commits apply unchanged.
+//   module/    is an ordinary program, which spawns one frame for each run. So stealing, retries and exactly-once
+//              commits apply unchanged. It executes a run on further sites until the run has an outcome.
 //   runner/    is neap-runner. A worker that loads such a module starts one before it enters its own sandbox. It
 //              unpacks the files, runs the command in a sandbox, and packs its outputs. It exits when its worker does.
 //   pinning/   is preloaded into the command, and replaces its clock and its random source.
 //
-// A task sends one RunRequest on kRunnerDescriptor. The runner then sends Replies until a kEnd or a kSiteError, and the
-// task answers each kPartRequest with that part. Each message is a 32-bit size and that many bytes.
+// A task sends one RunRequest on kRunnerDescriptor. The runner then sends Replies until a kEnd, kDeclined or
+// kSiteError, and the task answers each kPartRequest with that part. Each message is a 32-bit size and that many bytes.
 //
-// The program's output has the key "" with the job's fingerprint, and for each run the key {index} with the parts of
-// its files, and {index, "end"} with its RunEnd.
+// The program's output has these keys:
+//
+//   ""                          The job's fingerprint.
+//   "run_count"                 The number of the job's runs, of which the program may have only some.
+//   {index, execution, part}    The files of a run. An execution that only confirms another emits none.
+//   {index, "outcome"}          Its RunOutcome.
+//
+// Up to release 0.7.0, a run had the key {index} for each of its parts, and {index, "end"} with its RunEnd.
 #pragma once
 
 #include <neap/value.h>
@@ -44,9 +50,10 @@ struct Command {
   std::vector<std::string> environment;      ///< NAME=VALUE
   std::vector<std::string> output_patterns;  ///< Globs, relative to the working directory.
   TreeDigests image;
-  TreeDigests files;        ///< The initial content of each working directory.
-  uint64_t timeout_ms = 0;  ///< 0 means none.
-  bool is_checked = false;  ///< Each run happens twice, and the program fails if a file differs.
+  TreeDigests files;         ///< The initial content of each working directory.
+  uint64_t timeout_ms = 0;   ///< 0 means none.
+  bool is_checked = false;   ///< Each run happens twice, and the program fails if a file differs.
+  bool is_verified = false;  ///< A run's files count only if two sites have computed them.
 };
 
 struct Run {
@@ -57,19 +64,53 @@ struct Run {
 
 struct Job {
   std::string fingerprint;
+  uint64_t run_count = 0;
   Command command;
   std::vector<Run> runs;
+  std::vector<std::string> run_checksums;  ///< See compute_run_checksum().
+};
+
+/// Where a command runs. Both are hashes.
+struct SiteIdentity {
+  uint64_t site = 0;
+  uint64_t cpu_model = 0;
 };
 
 struct RunRequest {
   Command command;
   Run run;
+  /// All executions of a run get their request from one task, so only this would reveal a fault of that task.
+  std::string checksum;
+  std::vector<uint64_t> avoided_sites;
+  uint64_t avoided_cpu_model = 0;
+  uint64_t decline_delay_ms = 0;  ///< An avoided site waits for this long before it replies.
 };
 
 struct RunEnd {
   int32_t exit_code = 0;  ///< 128 + N after signal N.
   /// If not empty, the run has no files or exit code, because it was stopped for a reason that may not repeat.
   std::string missing_reason;
+};
+
+struct Execution {
+  /// More would not fit in the arguments of a frame.
+  static constexpr size_t kMaxFileCount = 256;
+
+  SiteIdentity identity;
+  RunEnd end;
+  uint64_t run_time_ms = 0;
+  uint32_t part_count = 0;
+  std::string digest;  ///< See compute_result_digest().
+  /// The paths and hashes of the first files, if the command is verified or checked.
+  std::vector<std::pair<std::string, uint64_t>> file_hashes;
+};
+
+struct RunOutcome {
+  RunEnd end;
+  uint32_t execution_index = 0;  ///< Of the execution that has emitted the files.
+  uint32_t part_count = 0;
+  std::string digest;  ///< If the run is verified, it comes from the other site.
+  bool is_verified = false;
 };
 
 struct FilePart {
@@ -87,7 +128,8 @@ struct Reply {
   enum class Kind : uint8_t {
     kPartRequest,  ///< `data` is a digest.
     kOutputPart,
-    kEnd,        ///< `data` is an encoded RunEnd.
+    kEnd,        ///< `data` is an encoded Execution.
+    kDeclined,   ///< The request avoids this site.
     kSiteError,  ///< This site cannot run the command. `data` says why.
   };
 

@@ -155,12 +155,19 @@ std::string JobBuilder::compute_fingerprint() const {
                                                 command.image, command.files, job_.runs)));
 }
 
-std::optional<Submission> JobBuilder::make_submission(const std::function<bool(uint64_t index)>& is_complete) const {
+std::optional<Submission> JobBuilder::make_submission(const std::function<bool(uint64_t index)>& is_complete,
+                                                      bool is_verified) const {
   Job job = job_;
   job.fingerprint = compute_fingerprint();
+  job.run_count = job.runs.size();
+  job.command.is_verified = is_verified;
   std::erase_if(job.runs, [&](const Run& run) { return is_complete(run.index); });
   if (job.runs.empty()) {
     return std::nullopt;
+  }
+  const std::string command_digest = compute_digest(encode_value(job.command));
+  for (const Run& run : job.runs) {
+    job.run_checksums.push_back(compute_run_checksum(command_digest, run));
   }
   Submission submission{
       .module_path = locate_module(),

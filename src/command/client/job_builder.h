@@ -50,7 +50,8 @@ class JobBuilder {
   /// Identifies the command and all runs that were added, whatever their timeout.
   std::string compute_fingerprint() const;
   /// Omits the runs for which `is_complete` returns true. Returns nothing if none remains.
-  std::optional<Submission> make_submission(const std::function<bool(uint64_t index)>& is_complete) const;
+  std::optional<Submission> make_submission(const std::function<bool(uint64_t index)>& is_complete,
+                                            bool is_verified) const;
 
  private:
   Job job_;

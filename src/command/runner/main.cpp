@@ -8,10 +8,13 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
+#include "base/hash.h"
 #include "command/file_tree.h"
 #include "command/runner/environment.h"
 #include "command/runner/image_cache.h"
+#include "command/runner/site_identity.h"
 #include "worker/ring/worker_protocol.h"
 
 namespace neap::command {
@@ -61,12 +64,43 @@ std::set<std::string> list_output_files(const fs::path& directory, const std::ve
   return paths;
 }
 
+void add_file_hashes(std::string_view part, std::vector<std::pair<std::string, uint64_t>>& file_hashes) {
+  for (const FilePart& file : decode_value<std::vector<FilePart>>(part)) {
+    if (file_hashes.empty() || file_hashes.back().first != file.path) {
+      if (file_hashes.size() == Execution::kMaxFileCount) {
+        return;
+      }
+      file_hashes.emplace_back(file.path, static_cast<uint64_t>(file.kind));
+    }
+    file_hashes.back().second = extend_checksum(file_hashes.back().second, std::as_bytes(std::span(file.data)));
+  }
+}
+
 class Runner {
  public:
   Runner(const fs::path& directory, uint64_t memory_cap_bytes, std::atomic<uint64_t>& published_memory_bytes)
       : directory_(directory), memory_cap_bytes_(memory_cap_bytes), published_memory_bytes_(published_memory_bytes) {}
 
-  RunEnd run_command(const RunRequest& request) {
+  /// Returns nothing if `request` avoids this site.
+  std::optional<Execution> serve_request(const RunRequest& request) {
+    if (request.checksum != compute_run_checksum(compute_digest(encode_value(request.command)), request.run)) {
+      throw std::runtime_error(fmt::format("run {} does not match its checksum", request.run.index));
+    }
+    if (!identity_) {
+      identity_ = load_site_identity(directory_);
+    }
+    if (std::ranges::count(request.avoided_sites, identity_->site) > 0 ||
+        request.avoided_cpu_model == identity_->cpu_model) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(request.decline_delay_ms));
+      return std::nullopt;
+    }
+    Execution execution{*identity_};
+    execution.end = run_command(request, execution);
+    return execution;
+  }
+
+ private:
+  RunEnd run_command(const RunRequest& request, Execution& execution) {
     prepare_directories(request.command);
     const absl::Cleanup remove_files = [this] {
       published_memory_bytes_ = 0;
@@ -88,18 +122,20 @@ class Runner {
       }
       return memory_bytes > memory_cap_bytes_ ? "exceeded the memory cap (--worker-memory)" : check_disk_space();
     });
+    execution.run_time_ms = (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1);
     if (std::string reason = end.missing_reason.empty() ? check_disk_space() : end.missing_reason; !reason.empty()) {
       return {.missing_reason = std::move(reason)};
     }
     try {
-      send_outputs(launch, request.command.output_patterns);
+      const TreeDigests digests = send_outputs(launch, request.command, execution.file_hashes);
+      execution.part_count = digests.size();
+      execution.digest = compute_result_digest(digests, end.exit_code);
     } catch (const std::length_error&) {
       return {.missing_reason = fmt::format("wrote more than {} MiB of output", kMaxOutputBytes >> 20U)};
     }
     return end;
   }
 
- private:
   void prepare_directories(const Command& command) {
     for (size_t slot = 0; !slot_lock_.is_open(); ++slot) {
       const fs::path slot_directory = directory_ / "runs" / std::to_string(slot);
@@ -127,8 +163,16 @@ class Runner {
     return fs::space(directory_).available < kMinFreeDiskBytes ? "found the disk full" : "";
   }
 
-  void send_outputs(const Launch& launch, const std::vector<std::string>& patterns) const {
-    TreePacker packer(kMaxOutputBytes, [](std::string part) { send_reply(Reply::Kind::kOutputPart, std::move(part)); });
+  TreeDigests send_outputs(const Launch& launch, const Command& command,
+                           std::vector<std::pair<std::string, uint64_t>>& file_hashes) const {
+    TreeDigests digests;
+    TreePacker packer(kMaxOutputBytes, [&](std::string part) {
+      digests.push_back(compute_digest(part));
+      if (command.is_verified || command.is_checked) {
+        add_file_hashes(part, file_hashes);
+      }
+      send_reply(Reply::Kind::kOutputPart, std::move(part));
+    });
     packer.add_file(launch.output_file, "stdout", /*keeps_time=*/false);
     if (fs::file_size(launch.error_file) > kMaxOutputBytes) {
       throw std::length_error("stderr");
@@ -139,7 +183,7 @@ class Runner {
                       .data = absl::StrReplaceAll(
                           std::string(std::istreambuf_iterator<char>(error_file), {}),
                           {{run_directory_.string(), "/neap"}, {image_->get_tree().string(), "/neap/image"}})});
-    for (const std::string& path : list_output_files(launch.working_directory, patterns)) {
+    for (const std::string& path : list_output_files(launch.working_directory, command.output_patterns)) {
       std::string stored_path = path;
       const std::string top_name = path.substr(0, path.find('/'));
       if (top_name == "stdout" || top_name == "stderr" || top_name == "exit_code") {
@@ -149,11 +193,13 @@ class Runner {
       packer.add_file(launch.working_directory / path, stored_path, /*keeps_time=*/false);
     }
     packer.finish_tree();
+    return digests;
   }
 
   fs::path directory_;
   uint64_t memory_cap_bytes_;
   std::atomic<uint64_t>& published_memory_bytes_;
+  std::optional<SiteIdentity> identity_;
   FileDescriptor slot_lock_;
   fs::path run_directory_;
   TreeDigests image_digests_;
@@ -165,7 +211,8 @@ class Runner {
   while (true) {
     const auto request = decode_value<RunRequest>(receive_message());
     try {
-      send_reply(Reply::Kind::kEnd, encode_value(runner.run_command(request)));
+      const std::optional<Execution> execution = runner.serve_request(request);
+      execution ? send_reply(Reply::Kind::kEnd, encode_value(*execution)) : send_reply(Reply::Kind::kDeclined, "");
     } catch (const std::runtime_error& error) {
       send_reply(Reply::Kind::kSiteError, error.what());
     }

@@ -1,6 +1,7 @@
 // The part of FrameRunner that turns a task's result into a commit.
 #include "base/assert.h"
 #include "execution/frames/frame_runner.h"
+#include "execution/frames/site_handoff.h"
 #include "execution/task_dispatcher.h"
 #include "program/run_role.h"
 
@@ -92,7 +93,8 @@ void FrameRunner::record_run_time(const Run& run) {
   }
   const Duration frame_time(result.run_time_ns / result.get_call_count());
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
-  if (const uint32_t microthread = run.frame.header.spec.microthread; run.remote_site == kNoSite) {
+  if (const uint32_t microthread = run.frame.header.spec.microthread;
+      run.remote_site == kNoSite && !is_declined(result)) {
     peak_run_times_.resize(std::max<size_t>(peak_run_times_.size(), microthread + 1));
     const Duration run_time(result.run_time_ns);
     peak_run_times_[microthread] = std::max(run_time, (peak_run_times_[microthread] * 15 + run_time) / 16);
@@ -290,6 +292,7 @@ void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
 void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (frame.header.kind != FrameKind::kFree) {
     graph_.get_ledger().record_frame(frame, result);
+    apply_site_choice(link_, dispatcher_.get_audit_sender().get_view(), frame, result);
     link_.record_result(frame, result, has_read_named_item);
     dispatcher_.count_commits(std::max(result.fusion.call_count, 1U));
   }

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "catalog/explanation.h"
+#include "execution/frames/site_handoff.h"
 #include "membership/large_pool.h"
 #include "parameters/repetition.h"
 
@@ -411,6 +412,9 @@ bool RetryingExecutor::should_await_server(const Retry& retry, const TaskResult&
 void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult result) {
   const Run run = std::move(retry.runs.extract(site).mapped());
   const auto& [task, answers] = retry.description.inputs;
+  if (site != get_local_site() && !retry.runs.empty() && is_declined(result)) {
+    result = {.error = "the task avoids this site", .error_kind = TaskErrorKind::kSiteFault};
+  }
   // The listener expects no result while it fetches an item, and a transaction commits only what its run has read.
   const bool is_complete = !retry.pending_request && (!result.error.empty() || run.request_count == answers.size());
   // The listener repairs damage, and splits a fused task or a batch to find the call that fails.

@@ -1,0 +1,39 @@
+#include "execution/frames/site_handoff.h"
+
+#include "task/site_choice.h"
+
+namespace neap {
+namespace {
+
+bool has_site_choice(const TaskResult& result) {
+  return !result.outputs.empty() && result.outputs.back().key == kSiteChoiceKey &&
+         result.frames.size() == kSiteChoiceCount;
+}
+
+}  // namespace
+
+bool is_declined(const TaskResult& result) {
+  return has_site_choice(result) && result.outputs.back().value.as_string_view() == kDeclinedValue;
+}
+
+void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, TaskResult& result) {
+  if (!has_site_choice(result)) {
+    return;
+  }
+  const SiteId local_site = view.shards.at(link.get_shard().get_id()).primary.site;
+  std::map<SiteId, ShardId> shards_by_distance;
+  for (const ShardId shard : list_working_shards(view, link.get_shard().get_kind(), link.get_site_filter())) {
+    shards_by_distance.emplace(view.shards.at(shard).primary.site - local_site - 1, shard);
+  }
+  const size_t index = std::clamp<size_t>(shards_by_distance.size(), 1, kSiteChoiceCount) - 1;
+  result.outputs.pop_back();
+  result.frames = {std::move(result.frames[index])};
+  // The local site is the last in this order, so the sites form a ring, in which each gets as much as it sends.
+  if (index > 0 && result.frames.front().spec.slot_count == 0) {
+    NewFrame chosen = std::move(std::exchange(result.frames, {}).front());
+    link.send_to_peer(shards_by_distance.begin()->second,
+                      std::vector{ReadyFrame{{chosen.id, std::move(chosen.spec), frame.depth + 1}}});
+  }
+}
+
+}  // namespace neap
