@@ -48,6 +48,10 @@ std::string format_summary(const ClusterStatus& status) {
     if (get_counter(site, "is_disk_stalled") > 0) {
       summary += fmt::format("The disk of {} has stalled. Repair it, or stop that site.\n", escape_text(site.address));
     }
+    if (get_counter(site, "cannot_run_commands") > 0) {
+      summary += fmt::format("{} cannot sandbox commands, and so refuses them. Its log says why.\n",
+                             escape_text(site.address));
+    }
     if (const auto count = site.counters.find("full_successor_count");
         count != site.counters.end() && count->second > 0) {
       summary += fmt::format("The leave of {} waits for free memory or disk space on {} of its successors.\n",

@@ -32,6 +32,8 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "retry_started_count",
     "retry_completed_count",
     "retry_served_ns",
+    // 1 if the site has workers, and cannot give commands their sandbox.
+    "cannot_run_commands",
     // Conflicts between tasks.
     "stale_run_count",
     "pin_timeout_count",

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mman.h>
-#include <sys/statvfs.h>
 
 #include <csignal>
 #include <fstream>
@@ -15,6 +14,7 @@
 #include "command/runner/environment.h"
 #include "command/runner/image_cache.h"
 #include "command/runner/site_identity.h"
+#include "worker/pool/command_support.h"
 #include "worker/ring/worker_protocol.h"
 
 namespace neap::command {
@@ -146,11 +146,8 @@ class Runner {
     if (fs::space(directory_).available < 2 * kMinFreeDiskBytes) {
       throw std::runtime_error(fmt::format("{} has under {} MiB free", directory_.string(), kMinFreeDiskBytes >> 19U));
     }
-    // Otherwise the command would fail to start, and that would pass for its result.
-    struct statvfs file_system {};
-    check_system_call(::statvfs(directory_.c_str(), &file_system), "statvfs");
-    if ((file_system.f_flag & ST_NOEXEC) != 0) {
-      throw std::runtime_error(fmt::format("{} is on a file system that is mounted noexec", directory_.string()));
+    if (const std::string obstacle = find_command_obstacle(directory_); !obstacle.empty()) {
+      throw std::runtime_error(obstacle);
     }
     if (!image_ || image_digests_ != command.image) {
       image_.emplace(fs::canonical(directory_) / "images", compute_digest(encode_value(command.image)),

@@ -15,7 +15,6 @@
 namespace neap::command {
 namespace {
 
-constexpr int kLandlockVersion = 2;
 constexpr uint64_t kAllRights = (LANDLOCK_ACCESS_FS_REFER << 1U) - 1;
 constexpr uint64_t kReadRights =
     LANDLOCK_ACCESS_FS_EXECUTE | LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR;
@@ -52,11 +51,6 @@ constexpr std::string_view kAttributeCalls =
 constexpr std::string_view kSignalCalls = "kill tkill tgkill";
 
 void restrict_paths(const SandboxPaths& paths) {
-  const long version = ::syscall(SYS_landlock_create_ruleset, nullptr, 0, LANDLOCK_CREATE_RULESET_VERSION);
-  if (version < kLandlockVersion) {
-    throw std::runtime_error(fmt::format("commands need Landlock ABI {} (Linux 5.19), and this kernel has {}",
-                                         kLandlockVersion, version < 0 ? "none enabled" : std::to_string(version)));
-  }
   const landlock_ruleset_attr attributes{kAllRights};
   const FileDescriptor ruleset(::syscall(SYS_landlock_create_ruleset, &attributes, sizeof attributes, 0),
                                "landlock_create_ruleset");

@@ -21,6 +21,7 @@
 #include "platform/real/tls_network.h"
 #include "replication/shard_health.h"
 #include "site/site.h"
+#include "worker/pool/command_support.h"
 #include "worker/pool/worker_pool.h"
 
 namespace neap {
@@ -161,6 +162,11 @@ SiteExit run_site(const DaemonOptions& options) {
   require_way_to_join(options, !has_site_state(*storage));
 
   Platform platform{loop, *network, *storage, logger};
+  if (const std::string obstacle = find_command_obstacle(options.data_directory);
+      worker_count > 0 && !obstacle.empty()) {
+    logger.warn("this site cannot run the tasks of `neap exec` or of a Python executor: {}", obstacle);
+    platform.trace.add_count("cannot_run_commands");
+  }
   SiteLimits limits = parameters::site_limits;
   limits.result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days);
   platform.limits = &limits;
