@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from commands import NEAP, finish_command, run_command, wait_until
+from ports import reserve_address
 
 
 @pytest.fixture(scope="module")
@@ -280,7 +281,8 @@ def test_clock_randomness_and_math_are_pinned_and_differ_between_runs(probe):
 def test_irreproducible_command_is_not_published_and_blames_no_site(cluster, probe):
     arguments = ["--output", "*", *write_table(range(8)), "--", probe, "irreproducible"]
     result = cluster.run_neap("exec", "--output-dir", "out", *arguments, expected_exit_code=1)
-    assert "--local --check" in result.stderr and read_files("out") == {}
+    assert "run 7 is missing: it is not reproducible: its file 'noise.bin' differs between sites" in result.stderr
+    assert read_files("out") == {}
     assert "its file 'noise.bin' differs" in run_locally("--check", *arguments, expected_exit_code=1).stderr
     result = cluster.run_neap("exec", "--no-verify", "--output-dir", "out", *arguments)
     assert "not verified" in result.stderr and len(read_files("out")) == 8 * 4
@@ -293,8 +295,68 @@ def test_irreproducible_run_spares_the_others(cluster, probe):
     arguments = [*options, "--output", "stdout", *write_table(range(20)), "--", "./run.sh", "{value}"]
     result = cluster.run_neap("exec", *arguments, expected_exit_code=1)
     assert json.loads(result.stdout).items() >= {"missing_runs": [7], "failed_runs": [], "is_verified": True}.items()
-    assert "run 7 is missing: it gave different results" in result.stderr
+    assert "run 7 is missing: it is not reproducible: its file 'noise.bin'" in result.stderr
     assert all(Path(f"out/{index}/stdout").read_text() == f"{index}\n" for index in range(20) if index != 7)
+
+
+# The working directory is DATA_DIRECTORY/commands/runs/N/run/work, and so tells the sites apart.
+SITE_SCRIPT = "#!/bin/sh\nsite=${PWD%/commands/runs/*}\n"
+
+
+def test_run_is_verified_on_another_site(start_cluster):
+    cluster = start_cluster(3, "--workers", 2)
+    write_files("case", {"run.sh": SITE_SCRIPT + "echo $site > site.txt\n"})
+    arguments = ["--input", "case", "--output", "site.txt", *write_table(range(12)), "--", "./run.sh"]
+    result = cluster.run_neap("exec", "--json", "--output-dir", "out", *arguments, expected_exit_code=1)
+    assert json.loads(result.stdout)["missing_runs"] == list(range(12)) and "'site.txt' differs" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "action, options",
+    [("echo wrong", []), ("exit 3", []), ("exit 3", ["--no-verify"]), ("kill -KILL $$", ["--no-verify"])],
+)
+def test_one_faulty_site_changes_no_result(start_cluster, action, options):
+    cluster = start_cluster(3, "--workers", 1)
+    faulty_site = (cluster.directory / "site-0").resolve()
+    write_files("case", {"run.sh": SITE_SCRIPT + f'[ "$site" != {faulty_site} ] || {action}\necho $1\n'})
+    arguments = ["--input", "case", *write_table(range(30)), "--", "./run.sh", "{value}"]
+    result = cluster.run_neap("exec", "--json", "--output-dir", "out", *options, *arguments)
+    assert json.loads(result.stdout)["is_verified"] == (not options)
+    assert [Path(f"out/{index}/stdout").read_text() for index in range(30)] == [f"{index}\n" for index in range(30)]
+    assert (faulty_site / "commands/runs").exists()
+
+
+def test_runs_are_written_before_the_end_and_outlive_an_interrupt(cluster, probe):
+    arguments = ["--json", "--output-dir", "out", *write_table([0, 1004, 0.01]), "--", probe, "sleep", "{value}"]
+    process = cluster.start_command(NEAP, "exec", *arguments)
+    wait_until(lambda: Path("out/0").exists() and Path("out/2").exists(), "the short runs are written")
+    assert Path("out/2/stdout").read_text() == "0.01\n" and Path("out/.job").read_text().split()[1:] == []
+    process.send_signal(signal.SIGINT)
+    program_id = re.search("started program (\\w+)", finish_command(process, 130).stderr)[1]
+    resumed_id = json.loads(cluster.run_neap("exec", "--detach", "--resume", program_id, *arguments).stdout)["id"]
+    wait_until(lambda: cluster.get_program(resumed_id)["total_units"] == 1, "only the long run is submitted")
+    cluster.run_neap("cancel", resumed_id)
+
+
+def test_large_files_of_verified_runs_arrive_intact(cluster):
+    arguments = [*write_table([10, 3_000_000, 100_000]), "--", "seq", "{value}"]
+    cluster.run_neap("exec", "--output-dir", "pool", *arguments)
+    run_locally(*arguments)
+    assert read_files("pool") == read_files("out") and Path("pool/1/stdout").stat().st_size > 20 << 20
+
+
+def test_status_names_a_site_that_cannot_sandbox_commands(cluster):
+    Path("disk").mkdir()
+    mount = ("unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o noexec,size=2G none disk && exec "$@"', "sh")
+    if run_command(*mount, "true", expected_exit_code=None).returncode != 0:
+        pytest.skip("this user cannot mount a file system")
+    assert "cannot sandbox" not in cluster.run_neap("status").stdout.decode()
+    address = reserve_address()
+    process = cluster.start_command(*mount, *cluster.make_site_command(address, Path("disk/site").absolute()))
+    message = f"{address} cannot sandbox commands"
+    wait_until(lambda: message in cluster.run_neap("status").stdout.decode(), "the status names the site")
+    process.terminate()
+    assert "mounted noexec" in finish_command(process).stderr
 
 
 def test_directory_is_verified_only_if_all_its_runs_are(cluster):

@@ -83,6 +83,27 @@ def test_failed_call_spares_the_others_of_its_batch(tmp_path):
     ]
 
 
+def test_irreproducible_call_fails_only_itself_and_others_end_before_a_long_one(cluster, tmp_path):
+    source = """
+        import os, time, neap
+        def run_case(index):
+            return open("/dev/urandom", "rb").read(8) if index == 5 else index
+        executor = neap.connect().executor()
+        futures = [executor.submit(run_case, index) for index in range(40)]
+        assert [future.result() for future in futures if future is not futures[5]] == [*range(5), *range(6, 40)]
+        print(futures[5].exception())
+        long_future, short_future = executor.submit(time.sleep, 9999), executor.submit(abs, -3)
+        print(short_future.result(), long_future.done(), flush=True)
+        os._exit(0)
+    """
+    (tmp_path / "script.py").write_text(textwrap.dedent(source))
+    result = cluster.run_command(sys.executable, "script.py", environment=PACKAGE_ENVIRONMENT, cwd=tmp_path)
+    assert result.stdout.decode().splitlines() == [
+        "the call is not reproducible: its file 'results' differs between sites",
+        "3 False",
+    ]
+
+
 def test_ctrl_c_cancels_the_running_calls(cluster):
     source = (
         "import neap, time\nwith neap.connect().executor() as executor:\n    executor.submit(time.sleep, 9999).result()"
