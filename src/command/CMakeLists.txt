@@ -4,7 +4,7 @@ neap_add_layer(command USES neap_base Neap::sdk)
 set(NEAP_MODULE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/neap)
 neap_add_module(command_module OUTPUT_NAME commands SOURCES module/run_commands.cpp
                 INCLUDE_DIRECTORIES ${PROJECT_BINARY_DIR}/layers/command ${PROJECT_BINARY_DIR}/layers/task
-                OPTIONS -Wall -Wextra -Wshadow)
+                OPTIONS -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
 add_library(neap_pinning MODULE pinning/clock.cpp pinning/machine.cpp)
 target_compile_options(neap_pinning PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics)

@@ -1,0 +1,39 @@
+# Verifying each run of a job, and reading runs before the end
+
+## Problem
+
+A job of commands was verified as one program, on two halves of the pool. Three commands of 8 s on three sites took 24 s, since one half had one site. One
+irreproducible run failed the job after six whole executions, and `neap exec` then searched for it in groups. One irreproducible call failed all calls of a Python
+executor. Nothing could be read before the last run had ended.
+
+## How a run gets to a second site
+
+| Option | Verdict |
+|---|---|
+| The task fails on the site that it avoids, and the retry protocol runs it elsewhere | Rejected. A retry carries all declared inputs, and a command declares its whole image: 500 MB for each run. |
+| A required audit | Rejected for the same reason. It also compares only digests, and blames a site. |
+| A frame has a set of excluded sites | It is the clean form, but changes the stored frame, the ready queue and both sides of a steal for one module. |
+| **The task passes its next frame to the next site, and declines where it must not run** | Chosen: one function at the commit. The frame is ordinary, so inputs come from the body store, and stealing balances the load. |
+
+The next site is the successor by id, not a random one. With three commands on three sites, random choices would put two on one site three times in four.
+
+A module cannot see the pool, but must know whether a second site exists. So it spawns one frame for each pool size from one to four, and the commit keeps one.
+
+Two mechanisms of the runtime take a short success for a fact about the task. An idle site is offered every long task, and one that declined it would have "finished first" and
+stopped the real run, so such a result counts as a failure of the offer. It is also left out of the peak run time, from which tasks become overdue.
+
+An idle site can steal back the frame that it has passed on. From the fourth decline on it waits for a 32nd of the run's time, at most 1 s, which bounds that traffic.
+
+## What a single faulty site could do
+
+The second site compares the digests, and the entry task, which deals out the runs, now runs only once. So the client checks the first site's files against the second
+site's digest, and each runner checks its request against a checksum that the client computed.
+
+The view has no CPU models. A run that meets its first site's model therefore tries one further site. A rule that insisted would make one odd machine verify the whole job.
+
+## Early results
+
+The catalog serves the index of a running program in the order of arrival. A cursor names a count and a hash of the batches so far, so a rollback or a failover that changes them
+is detected without any stored state. A run's files and its outcome come from different sites in any order, and the client assembles them.
+
+MEASUREMENTS
