@@ -32,7 +32,8 @@ WriteHistory::Entry WriteHistory::decode_entry(const Message& record) {
   int32_t reply_index = 0;
   Decoder decoder(record);
   decoder(entry.write_id, reply_index);
-  const bool is_listing = std::cmp_equal(reply_index, catalog::Reply(catalog::ProgramList{}).index()) ||
+  const bool is_listing = std::cmp_equal(reply_index, catalog::Reply(catalog::OutputPage{}).index()) ||
+                          std::cmp_equal(reply_index, catalog::Reply(catalog::ProgramList{}).index()) ||
                           std::cmp_equal(reply_index, catalog::Reply(catalog::History{}).index());
   return is_listing ? entry : decode<Entry>(record);
 }

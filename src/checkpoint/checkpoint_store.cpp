@@ -79,6 +79,13 @@ CheckpointStore::Handle CheckpointStore::store_object(const Uid& program, const 
                                                     std::move(policy), std::move(on_end));
 }
 
+bool CheckpointStore::has_object(uint64_t number) const {
+  const auto has_label = [number](const auto& entry) { return entry.second.label.number == number; };
+  return std::ranges::any_of(receivers_, [number](const auto& entry) { return std::get<3>(entry.first) == number; }) ||
+         std::ranges::any_of(
+             programs_, [&](const auto& entry) { return std::ranges::any_of(entry.second.list_objects(), has_label); });
+}
+
 bool CheckpointStore::may_delay_move(ShardId shard) {
   const TimePoint now = context_.platform.loop.get_time();
   std::erase_if(move_due_times_, [now](const auto& entry) { return now - entry.second > 3 * kMaxMoveDelay; });

@@ -39,6 +39,9 @@ class CheckpointStore {
   [[nodiscard]] Handle find_shard_manifests(ShardId shard, checkpoint::ManifestSearch::Handler on_end);
   [[nodiscard]] Handle remove_program(const Uid& program, std::set<SiteId> holders, Callback on_end);
 
+  /// Returns whether this site has or is receiving an object whose label has `number`.
+  bool has_object(uint64_t number) const;
+
   /// `handler` may answer with send_retention(). It runs only if the local view is as new as the holder's.
   void set_retention_handler(RetentionHandler handler) { retention_handler_ = std::move(handler); }
   void send_retention(SiteId holder, const Uid& program, checkpoint::RetentionReply reply) const {

@@ -124,6 +124,12 @@ class MembershipService::Components final : public Membership {
     sender_.announce_profile(profile);
   }
 
+  void announce_result_blocks() {
+    SiteProfile profile = sender_.get_profile();
+    profile.has_result_blocks = true;
+    sender_.announce_profile(profile);
+  }
+
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
   std::vector<ViewReceipt> list_view_receipts() const { return replica_.list_view_receipts(); }
   bool is_unproven_copy() const { return replica_.is_unproven_copy(); }
@@ -454,6 +460,8 @@ bool MembershipService::is_member() const {
 const View& MembershipService::get_last_known_view() const { return components_->get_last_known_view(); }
 
 void MembershipService::begin_leave(Callback on_left) { components_->get_departure().begin_leave(std::move(on_left)); }
+
+void MembershipService::announce_result_blocks() { components_->announce_result_blocks(); }
 
 bool MembershipService::is_leave_blocked() const { return components_->get_departure().is_leave_blocked(); }
 

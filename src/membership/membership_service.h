@@ -57,6 +57,8 @@ class MembershipService {
   /// Starts a graceful leave; call it at most once. `on_left` runs when the site holds no replica and the view has
   /// removed it (or lists it as offline, if its vote is still needed), and at once if it never joined a cluster.
   void begin_leave(Callback on_left);
+  /// Sets SiteProfile::has_result_blocks. To be called just before begin_leave(), so that one announcement has both.
+  void announce_result_blocks();
 
   /// Returns whether the leave cannot complete now: there are too few active sites to take over this site's replicas,
   /// one of them waits for an absent site, or the voters have not answered for several seconds. Poll it: it can change

@@ -40,6 +40,11 @@ inline bool has_live_replica(const View& view, const ShardConfig& config) {
 /// announces kOffline.
 inline bool needs_file_handover(const View& view) {
   return std::ranges::any_of(*view.program_homes, [](const auto& entry) { return entry.second.is_running; }) ||
+         std::ranges::any_of(view.sites,
+                             [](const auto& entry) {
+                               return entry.second.state == SiteState::kLeaving &&
+                                      entry.second.profile.has_result_blocks;
+                             }) ||
          std::any_of(view.shards.begin(), view.shards.upper_bound(kCatalogShardCount), [&view](const auto& entry) {
            return entry.second.epoch > 0 && !has_live_replica(view, entry.second);
          });

@@ -37,6 +37,8 @@ struct SiteProfile {
   /// Round trips to the landmark and to the nearest site. Both are 0 within one office: see latency_monitor.h.
   uint16_t landmark_round_trip_ms = 0;
   uint16_t min_round_trip_ms = 0;
+  /// Unlike the others, it protects data: a leaver that announces it stays until it has handed over its files.
+  bool has_result_blocks = false;
 
   bool operator==(const SiteProfile&) const = default;
 };

@@ -122,7 +122,9 @@ void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t send
   }
   SiteInfo& info = draft.sites.at(announcement.process.site);
   // A delayed announcement may restore an old profile. The site then announces the current one again.
-  info.profile = announcement.profile;
+  if (info.state != SiteState::kLeaving || announcement.state != SiteState::kActive) {
+    info.profile = announcement.profile;
+  }
   const auto took_address_later = [&](const auto& entry) {
     return entry.second.address == info.address && entry.second.join_view_number > sender_view_number;
   };

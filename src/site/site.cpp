@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "program/result_block.h"
+
 namespace neap {
 namespace {
 
@@ -56,6 +58,10 @@ void Site::begin_leave() {
   client_service_.announce_leave();
   leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });
   schedule_wait_log();
+  checkpoint_store_.poll_handover(false);  // So no further block arrives.
+  if (checkpoint_store_.has_object(kResultBlockNumber)) {
+    membership_service_.announce_result_blocks();
+  }
   membership_service_.begin_leave([this] { finish_leave("left the cluster"); });
 }
 

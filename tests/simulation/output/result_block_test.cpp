@@ -156,6 +156,20 @@ TEST(ResultBlock, IsReadableAfterAllDesktopsHaveLeftAtOnce) {
   pool.expect_output();
 }
 
+TEST(ResultBlock, IsHandedOverByLeaversAtAnyTimeOfAShortProgram) {
+  for (Duration delay = 0ms; delay < 3s; delay += 130ms) {
+    SCOPED_TRACE(fmt::format("after {} ms", delay / 1ms));
+    ResultBlocks pool(8);
+    pool.submit_values(3);
+    pool.run_for(delay);
+    for (size_t index = 0; index < 5; ++index) {
+      pool.cluster.stop_site(index);
+    }
+    pool.expect_output();
+    EXPECT_EQ(pool.get_info().attempt_number, 1);
+  }
+}
+
 TEST(ResultBlock, MovesToTheAlwaysOnSites) {
   ResultBlocks pool(8, 3);
   pool.run_values(4);
@@ -224,13 +238,21 @@ TEST(ResultBlock, IsStoredOnceForAVerifiedProgram) {
 
 TEST(ResultBlock, IsRecomputedIfAllItsCopiesAreLostDuringTheRun) {
   ResultBlocks pool(9, 3);
-  pool.submit_values(120);
-  pool.run_until_fault_point("checkpoint.committed");
+  pool.submit_values(160);
+  pool.run_for(3s);
+  std::set<std::string> names;
+  for (const size_t index : pool.list_running_sites()) {
+    std::ranges::copy(std::views::keys(pool.cluster.get_host(index).get_disk().files),
+                      std::inserter(names, names.end()));
+  }
   for (const size_t index : pool.list_running_sites()) {
     std::erase_if(pool.cluster.get_host(index).get_disk().files,
-                  [](const auto& file) { return file.first.ends_with(fmt::format(".{}.object", kResultBlockNumber)); });
+                  [&names](const auto& file) { return names.contains(file.first); });
   }
-  pool.interrupt_power(pool.list_running_sites());
+  for (const size_t index : pool.list_running_sites()) {
+    pool.cluster.restart_site(index);
+    ASSERT_TRUE(pool.cluster.wait_until_stable());
+  }
   pool.expect_output();
   EXPECT_GT(pool.count_fault_point("output.block_lost"), 0);
 }
