@@ -22,7 +22,9 @@ A module cannot see the pool, but must know whether a second site exists. So it 
 Two mechanisms of the runtime take a short success for a fact about the task. An idle site is offered every long task, and one that declined it would have "finished first" and
 stopped the real run, so such a result counts as a failure of the offer. It is also left out of the peak run time, from which tasks become overdue.
 
-An idle site can steal back the frame that it has passed on. From the fourth decline on it waits for a 32nd of the run's time, at most 1 s, which bounds that traffic.
+The site that has passed a frame on is idle, and steals it back. My first answer was a pause before each decline. It cannot work, since the pause ends before the frame leaves.
+In a test, one frame went back and forth 25,000 times in four minutes: each time it was stolen before its receiver had started a worker. So the frame now names the site that it
+has left. While it is the oldest of its queue, that site cannot steal there, and no other can for 250 ms.
 
 ## What a single faulty site could do
 

@@ -83,7 +83,6 @@ struct RunRequest {
   std::string checksum;
   std::vector<uint64_t> avoided_sites;
   uint64_t avoided_cpu_model = 0;
-  uint64_t decline_delay_ms = 0;  ///< An avoided site waits for this long before it replies.
 };
 
 struct RunEnd {
@@ -98,7 +97,6 @@ struct Execution {
 
   SiteIdentity identity;
   RunEnd end;
-  uint64_t run_time_ms = 0;
   uint32_t part_count = 0;
   std::string digest;  ///< See compute_result_digest().
   /// The paths and hashes of the first files, if the command is verified or checked.

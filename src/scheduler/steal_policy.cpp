@@ -1,5 +1,6 @@
 #include "scheduler/steal_policy.h"
 
+#include "execution/frames/site_handoff.h"
 #include "parameters/scheduler.h"
 
 namespace neap {
@@ -126,6 +127,7 @@ bool forward_frame(FrameRunner& runner, SiteId thief, const StealRequest& reques
   const Frame* oldest = queue.get_oldest_continuation();
   // The moves of a longer queue are left to bursts and steals.
   if (oldest == nullptr || oldest->is_at_home || is_oldest_frame_a_writer(runner) || queue.has_burst() ||
+      is_kept_from(oldest, thief, runner.get_link().get_platform().loop.get_time()) ||
       get_receiver(runner, request) == kNoShard || !runner.get_link().may_run_on(thief) ||
       saved_time <=
           (oldest->header.spec.accesses.empty() ? 1 : kLeafMoveRoundTripCount) * Duration(request.round_trip_ns)) {
@@ -141,6 +143,7 @@ bool share_frames(const Dispatcher& dispatcher, SiteId thief, const StealRequest
   std::ranges::copy_if(dispatcher.get_runners(), std::back_inserter(candidates), [&](const FrameRunner* runner) {
     return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
            runner->get_link().may_run_on(thief) && !has_new_homed_frames(*runner, now) && !is_dormant(*runner, now) &&
+           !is_kept_from(runner->get_graph().get_ready_queue().get_oldest_continuation(), thief, now) &&
            (request.kind != Kind::kBusy ||
             runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
   });

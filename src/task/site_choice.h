@@ -3,7 +3,7 @@
 //
 // The task spawns kSiteChoiceCount frames with no slots, and emits a last value with kSiteChoiceKey. Frame N is meant
 // for a pool with N + 1 working sites, and the last also for larger ones. The commit drops the value and all frames but
-// that one, and sends it to the next working site by id. It can be stolen from there, also by the first site.
+// that one, and sends it to the next working site by id. It may still be stolen, and so return to the first site.
 #pragma once
 
 #include <cstdint>

@@ -20,11 +20,6 @@ namespace {
 constexpr size_t kMaxStopCount = 3;
 /// So many results outvote one faulty site.
 constexpr size_t kMaxResultCount = 3;
-/// An idle site can steal the frame that it has passed on, and would decline it again and again. So from this count on,
-/// it waits for a small part of the run's time.
-constexpr uint32_t kUndelayedDeclineCount = 4;
-constexpr uint64_t kDeclineDelayDivisor = 32;
-constexpr uint64_t kMaxDeclineDelayMs = 1000;
 
 /// Declares a read without making it. The task's accesses must not depend on whether the site has unpacked the image,
 /// because a retry on another site must repeat them.
@@ -38,7 +33,7 @@ struct RunState {
   RunRequest request;
   std::vector<Execution> results;  ///< Only the first has emitted its files.
   std::vector<Execution> stops;
-  uint32_t decline_count = 0;  ///< Since the last execution.
+  bool is_declined = false;  ///< By some site since the last execution.
 };
 
 /// Returns nothing if this site declines the request.
@@ -130,22 +125,17 @@ std::optional<RunOutcome> decide_outcome(Context& context, const RunState& state
 /// Leaves at least one of `site_count` working sites.
 RunRequest make_request(const RunState& state, uint32_t site_count) {
   RunRequest request = state.request;
-  uint64_t run_time_ms = 0;
   const auto avoid_site = [&](const Execution& execution) {
     if (request.avoided_sites.size() + 1 < site_count &&
         std::ranges::count(request.avoided_sites, execution.identity.site) == 0) {
       request.avoided_sites.push_back(execution.identity.site);
     }
-    run_time_ms = std::max(run_time_ms, execution.run_time_ms);
   };
   std::ranges::for_each(state.results, avoid_site);
   std::for_each(state.stops.rbegin(), state.stops.rend(), avoid_site);
   // No site knows the others' CPUs, so a run tries one further site for another model.
-  if (request.command.is_verified && state.results.size() == 1 && state.decline_count == 0 && site_count > 2) {
+  if (request.command.is_verified && state.results.size() == 1 && !state.is_declined && site_count > 2) {
     request.avoided_cpu_model = state.results.front().identity.cpu_model;
-  }
-  if (state.decline_count >= kUndelayedDeclineCount) {
-    request.decline_delay_ms = std::min(run_time_ms / kDeclineDelayDivisor, kMaxDeclineDelayMs);
   }
   return request;
 }
@@ -156,7 +146,7 @@ void continue_elsewhere(Context& context, const RunState& state) {
   for (uint32_t site_count = 1; site_count <= kSiteChoiceCount; ++site_count) {
     spawn_run(context, state, site_count);
   }
-  context.emit_value(kSiteChoiceKey, state.decline_count > 0 ? kDeclinedValue : std::string_view());
+  context.emit_value(kSiteChoiceKey, state.is_declined ? kDeclinedValue : std::string_view());
 }
 
 /// `site_count` is the number of working sites up to kSiteChoiceCount, or 0 before the first execution.
@@ -168,7 +158,7 @@ void run_command(Context& context, RunState state, uint32_t site_count, const st
   }
   std::vector<std::string> parts;
   const std::optional<Execution> execution = request_run(context, make_request(state, site_count), parts);
-  state.decline_count = execution ? 0 : state.decline_count + 1;
+  state.is_declined = !execution;
   if (execution && !execution->end.missing_reason.empty()) {
     state.stops.push_back(*execution);
     if (state.stops.size() == kMaxStopCount) {

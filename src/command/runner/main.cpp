@@ -7,7 +7,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/hash.h"
 #include "command/file_tree.h"
@@ -91,7 +90,6 @@ class Runner {
     }
     if (std::ranges::count(request.avoided_sites, identity_->site) > 0 ||
         request.avoided_cpu_model == identity_->cpu_model) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(request.decline_delay_ms));
       return std::nullopt;
     }
     Execution execution{*identity_};
@@ -122,7 +120,6 @@ class Runner {
       }
       return memory_bytes > memory_cap_bytes_ ? "exceeded the memory cap (--worker-memory)" : check_disk_space();
     });
-    execution.run_time_ms = (std::chrono::steady_clock::now() - start_time) / std::chrono::milliseconds(1);
     if (std::string reason = end.missing_reason.empty() ? check_disk_space() : end.missing_reason; !reason.empty()) {
       return {.missing_reason = std::move(reason)};
     }

@@ -5,6 +5,11 @@
 namespace neap {
 namespace {
 
+/// The time for a site to load the module and start a worker.
+constexpr Duration kArrivalTime = std::chrono::milliseconds(250);
+/// A continuation frame has no anchor. One with this in `anchor.high` has the site that it has left in `anchor.low`.
+constexpr uint64_t kHandoffMarker = UINT64_MAX;
+
 bool has_site_choice(const TaskResult& result) {
   return !result.outputs.empty() && result.outputs.back().key == kSiteChoiceKey &&
          result.frames.size() == kSiteChoiceCount;
@@ -14,6 +19,11 @@ bool has_site_choice(const TaskResult& result) {
 
 bool is_declined(const TaskResult& result) {
   return has_site_choice(result) && result.outputs.back().value.as_string_view() == kDeclinedValue;
+}
+
+bool is_kept_from(const Frame* frame, SiteId thief, TimePoint now) {
+  return frame != nullptr && frame->header.anchor.high == kHandoffMarker &&
+         (frame->header.anchor.low == thief || now < frame->ready_time + kArrivalTime);
 }
 
 void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, TaskResult& result) {
@@ -31,8 +41,10 @@ void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, 
   // The local site is the last in this order, so the sites form a ring, in which each gets as much as it sends.
   if (index > 0 && result.frames.front().spec.slot_count == 0) {
     NewFrame chosen = std::move(std::exchange(result.frames, {}).front());
-    link.send_to_peer(shards_by_distance.begin()->second,
-                      std::vector{ReadyFrame{{chosen.id, std::move(chosen.spec), frame.depth + 1}}});
+    FrameHeader header{chosen.id, std::move(chosen.spec), frame.depth + 1};
+    header.anchor.high = kHandoffMarker;
+    header.anchor.low = local_site;
+    link.send_to_peer(shards_by_distance.begin()->second, std::vector{ReadyFrame{std::move(header)}});
   }
 }
 
