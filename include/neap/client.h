@@ -148,6 +148,8 @@ struct ProgramInfo {
   /// The complete runs that it has had and is expected to have. It is 0 without Submission::is_verified.
   uint32_t verification_run_count = 0;
   bool is_verified = false;  ///< It has succeeded, and two runs on disjoint sets of sites gave its output.
+  /// The remaining sites lack the memory for it. It resumes from its checkpoint by itself.
+  bool is_suspended = false;
 
   bool has_ended() const { return state >= State::kSucceeded; }
 };

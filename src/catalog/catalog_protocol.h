@@ -282,6 +282,7 @@ struct ProgramStatus {
   LogTail log;  ///< In the reply to GetProgram and CancelProgram only.
   AppendedField<CheckpointStatus> checkpoint;
   AppendedField<VerificationStatus> verification;
+  AppendedField<bool> is_suspended;  ///< See ProgramInfo.
 };
 
 struct Explanation {

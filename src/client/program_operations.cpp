@@ -97,7 +97,8 @@ ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
           .checkpoint_task_count = status.checkpoint->task_count,
           .rollback_count = status.checkpoint->rollback_count,
           .verification_run_count = status.verification->run_count,
-          .is_verified = status.verification->is_confirmed};
+          .is_verified = status.verification->is_confirmed,
+          .is_suspended = *status.is_suspended};
 }
 
 Buffer read_module_file(const std::filesystem::path& path) {

@@ -291,6 +291,7 @@ struct PartReport {
   AttemptId attempt;
   uint64_t number = 0;
   std::optional<StoredObject> part;  ///< Empty if the shard cannot take part in this cut.
+  uint64_t byte_count = 0;           ///< Of the part.
 };
 
 /// To another catalog shard.
