@@ -7,6 +7,7 @@
 //   }
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
@@ -96,6 +97,10 @@ struct SubmissionInput {
   /// If most of the value is rasters of 32-bit numbers, the numbers in each row. A value of up to 24 MiB is then stored
   /// and transferred in a lossless packed form. Tasks see the same bytes, whatever this is.
   size_t row_length = 0;
+  /// Optional: the SHA-256 digest and the size of what `produce_value` returns. It is then called, possibly out of
+  /// order, only if the cluster lacks those bytes or they are few. It excludes `row_length`.
+  std::optional<std::array<uint8_t, 32>> digest = {};
+  size_t byte_count = 0;
 };
 
 struct Submission {

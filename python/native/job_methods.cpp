@@ -71,9 +71,9 @@ Results pack_command(Client& /*client*/, ArgumentReader& arguments) {
   options.output_patterns = arguments.read_strings();
   command::PackedCommand packed = command::pack_command(options);
   Results results{encode_value(packed.command)};
-  for (auto& [digest, copy_part] : packed.parts) {
+  for (auto& [digest, part] : packed.parts) {
     results.push_back(digest);
-    results.push_back(std::exchange(copy_part, nullptr)());
+    results.push_back(std::exchange(part.copy_part, nullptr)());
   }
   return results;
 }
@@ -84,7 +84,8 @@ Results submit_job(Client& client, ArgumentReader& arguments) {
   command::PackedCommand packed{decode_value<command::Command>(arguments.read_bytes())};
   for (int64_t index = 0; index < part_count; ++index) {
     std::string digest = arguments.read_string();
-    packed.parts.emplace(std::move(digest), [part = arguments.read_bytes()] { return std::string(part); });
+    const std::string_view part = arguments.read_bytes();
+    packed.parts.emplace(std::move(digest), command::PartSource{part.size(), [part] { return std::string(part); }});
   }
   command::JobBuilder job(packed);
   const std::vector<std::string> run_arguments = arguments.read_strings();

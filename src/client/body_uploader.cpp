@@ -34,12 +34,18 @@ HashedBody::HashedBody(Buffer value) : bytes(std::move(value)) {
 
 void BodyUploader::add_body(const HashedBody& body, const std::optional<ItemId>& archived_input) {
   const auto byte_count = static_cast<uint32_t>(body.bytes.size());
-  catalog::PinBody request{body.digest, holder_, holder_kind_, archived_input, byte_count};
   if (byte_count < kMinQueriedBodyBytes) {
-    request.value = body.bytes;
-    return uploads_.start_upload(request, byte_count);
+    return uploads_.start_upload(
+        catalog::PinBody{body.digest, holder_, holder_kind_, archived_input, byte_count, body.bytes}, byte_count);
   }
-  queries_.push_back({request, body.bytes, channel_.start_request(request)});
+  add_known_body(
+      body.digest, byte_count, [bytes = body.bytes] { return bytes; }, archived_input);
+}
+
+void BodyUploader::add_known_body(const Sha256Digest& digest, uint32_t byte_count, std::function<Buffer()> produce_body,
+                                  const std::optional<ItemId>& archived_input) {
+  const catalog::PinBody request{digest, holder_, holder_kind_, archived_input, byte_count};
+  queries_.push_back({request, std::move(produce_body), channel_.start_request(request)});
   queried_bytes_ += byte_count;
   while (queries_.size() > kMaxQueryCount || queried_bytes_ > kMaxQueriedBytes) {
     finish_query();
@@ -47,12 +53,13 @@ void BodyUploader::add_body(const HashedBody& body, const std::optional<ItemId>&
 }
 
 void BodyUploader::finish_query() {
-  auto [request, body, reply] = std::move(queries_.front());
+  auto [request, produce_body, reply] = std::move(queries_.front());
   queries_.pop_front();
-  queried_bytes_ -= body.size();
+  queried_bytes_ -= request.uploadable_byte_count;
   if (await_pin(std::move(reply))) {
     return;
   }
+  const Buffer body = produce_body();
   if (body.size() >= kMinPartedBodyBytes) {
     const Uid value_id = derive_uid(holder_, make_body_version(request.digest).low);
     request.parted_value = upload_parts(channel_, make_body_item_id(request.digest), body, value_id);

@@ -22,6 +22,9 @@ class BodyUploader {
 
   /// `body` is not empty. It may wait for earlier bodies, so that the memory is bounded.
   void add_body(const HashedBody& body, const std::optional<ItemId>& archived_input);
+  /// As add_body(), but calls `produce_body` only if the cluster lacks the body.
+  void add_known_body(const Sha256Digest& digest, uint32_t byte_count, std::function<Buffer()> produce_body,
+                      const std::optional<ItemId>& archived_input);
   /// Waits until all pins are saved.
   void finish_uploads();
   /// Pins bodies of which the client has no copy. Returns the least BodyPinned::recovery_count, or nothing if a body is
@@ -31,7 +34,7 @@ class BodyUploader {
  private:
   struct Query {
     catalog::PinBody request;
-    Buffer body;
+    std::function<Buffer()> produce_body;
     ReplyFuture reply;
   };
 

@@ -20,6 +20,12 @@ constexpr size_t kMinReferencedInputBytes = size_t{64} << 10;
 /// One thread packs about as fast as a link of 1 Gbit/s sends.
 constexpr size_t kPackingThreadCount = 4;
 
+void check_untagged(std::string_view key, std::string_view value) {
+  if (has_packing_tag(value)) {
+    throw ClientError(Code::kInvalid, fmt::format("input '{}' starts with the 16 bytes that mark a packed input", key));
+  }
+}
+
 class InputUploader {
  public:
   InputUploader(RequestChannel& channel, const ProgramUid& program)
@@ -45,12 +51,13 @@ class InputUploader {
       }
     };
     for (const SubmissionInput& input : inputs) {
+      if (input.digest && input.produce_value && input.byte_count >= kMinReferencedInputBytes) {
+        add_known_input(input);
+        continue;
+      }
       std::string value = input.produce_value ? input.produce_value() : input.value;
       check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
-      if (has_packing_tag(value)) {
-        throw ClientError(Code::kInvalid,
-                          fmt::format("input '{}' starts with the 16 bytes that mark a packed input", input.key));
-      }
+      check_untagged(input.key, value);
       auto make_body = [&input, value = std::move(value)] {
         const std::optional<Buffer> packed = pack_input(value, input.row_length);
         return HashedBody(packed ? *packed : Buffer::copy_from(value));
@@ -112,10 +119,34 @@ class InputUploader {
     if (body.bytes.size() < kMinReferencedInputBytes) {
       return put_value(key, body.bytes);
     }
-    put_reference(key, {body.digest, static_cast<uint32_t>(body.bytes.size()), /*is_archived=*/true});
-    uploaded_.shards.insert(make_body_item_id(body.digest).directory_shard);
-    uploaded_.archived_byte_count += body.bytes.size();
-    bodies_.add_body(body, make_input_item_id(program_, key));
+    bodies_.add_body(body, refer_to_body(key, body.digest, body.bytes.size()));
+  }
+
+  /// Returns the id of the input.
+  ItemId refer_to_body(const std::string& key, const Sha256Digest& digest, size_t byte_count) {
+    put_reference(key, {digest, static_cast<uint32_t>(byte_count), /*is_archived=*/true});
+    uploaded_.shards.insert(make_body_item_id(digest).directory_shard);
+    uploaded_.archived_byte_count += byte_count;
+    return make_input_item_id(program_, key);
+  }
+
+  void add_known_input(const SubmissionInput& input) {
+    check_size(fmt::format("input '{}'", input.key), input.byte_count, abi::kMaxItemBytes);
+    if (input.row_length != 0) {
+      throw ClientError(Code::kInvalid, fmt::format("input '{}' has both a digest and a row_length", input.key));
+    }
+    // Other programs would get these bytes for the digest.
+    const auto produce_body = [&input] {
+      const HashedBody body(Buffer::copy_from(input.produce_value()));
+      check_untagged(input.key, body.bytes.as_string_view());
+      if (body.digest != input.digest || body.bytes.size() != input.byte_count) {
+        throw ClientError(Code::kInvalid,
+                          fmt::format("input '{}' does not match its digest and byte_count", input.key));
+      }
+      return body.bytes;
+    };
+    bodies_.add_known_body(input.digest.value(), input.byte_count, produce_body,
+                           refer_to_body(input.key, input.digest.value(), input.byte_count));
   }
 
   /// Also adds the files that are not one part.

@@ -1,8 +1,10 @@
 #include "command/client/job_builder.h"
 
+#include <absl/strings/escaping.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "command/client/executables.h"
 
 namespace neap::command {
@@ -18,8 +20,8 @@ constexpr size_t kMaxArgumentBytes = 100'000;
 TreePacker create_packer(TreeDigests& digests, PartMap& parts) {
   return {kMaxTreeBytes, [&digests, &parts](std::string part) {
             digests.push_back(compute_digest(part));
-            parts.try_emplace(digests.back(),
-                              [bytes = std::make_shared<std::string>(std::move(part))] { return *bytes; });
+            const auto bytes = std::make_shared<std::string>(std::move(part));
+            parts.try_emplace(digests.back(), PartSource{bytes->size(), [bytes] { return *bytes; }});
           }};
 }
 
@@ -173,8 +175,11 @@ std::optional<Submission> JobBuilder::make_submission(const std::function<bool(u
       .module_path = locate_module(),
       .name = fs::path(job.command.arguments.back()).filename(),
       .inputs = {{.key = std::string(kJobInputKey), .produce_value = [value = encode_value(job)] { return value; }}}};
-  for (const auto& [digest, copy_part] : parts_) {
-    submission.inputs.push_back({.key = digest, .produce_value = copy_part});
+  for (const auto& [digest, part] : parts_) {
+    Sha256Digest digest_bytes{};
+    std::ranges::copy(absl::HexStringToBytes(digest), digest_bytes.begin());
+    submission.inputs.push_back(
+        {.key = digest, .produce_value = part.copy_part, .digest = digest_bytes, .byte_count = part.byte_count});
   }
   return submission;
 }

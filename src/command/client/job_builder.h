@@ -29,8 +29,12 @@ struct CommandOptions {
   bool is_checked = false;
 };
 
-/// By digest, a function that returns a copy of the part.
-using PartMap = std::map<std::string, std::function<std::string()>>;
+struct PartSource {
+  size_t byte_count = 0;
+  std::function<std::string()> copy_part;
+};
+
+using PartMap = std::map<std::string, PartSource>;  ///< By digest.
 
 /// The part of a job that its runs share. It holds the packed files in memory.
 struct PackedCommand {
