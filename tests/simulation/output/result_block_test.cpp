@@ -1,6 +1,8 @@
 // Large output in blocks on the disks of the pool: see src/program/result_block.h.
 #include <neap/output_key.h>
 
+#include <ranges>
+
 #include "checkpoint_fixture.h"
 #include "client/recovery_operations.h"
 
