@@ -84,6 +84,7 @@ void OutputRepairer::retain_blocks(const ProgramUid& program, SiteId holder, con
       }
       report.roots.insert(root);
       reply.retained_objects[root] = holders;
+      reply.lasting_roots.insert(root);
       reply.is_result = false;  // Unlike the manifest, a block cannot be stored again from the catalog shard.
     }
     if (holders != block->holders) {

@@ -290,8 +290,8 @@ struct CutReport {
 struct PartReport {
   AttemptId attempt;
   uint64_t number = 0;
-  std::optional<StoredObject> part;  ///< Empty if the shard cannot take part in this cut.
-  uint64_t byte_count = 0;           ///< Of the part.
+  std::optional<StoredObject> part;    ///< Empty if the shard cannot take part in this cut.
+  AppendedField<uint64_t> byte_count;  ///< Of the part.
 };
 
 /// To another catalog shard.
