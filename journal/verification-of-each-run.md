@@ -24,7 +24,8 @@ stopped the real run, so such a result counts as a failure of the offer. It is a
 
 The site that has passed a frame on is idle, and steals it back. My first answer was a pause before each decline. It cannot work, since the pause ends before the frame leaves.
 In a test, one frame went back and forth 25,000 times in four minutes: each time it was stolen before its receiver had started a worker. So the frame now names the site that it
-has left. While it is the oldest of its queue, that site cannot steal there, and no other can for 250 ms.
+has left. While it is the oldest of its queue, that site cannot steal there, and no other can while a worker is idle. Keeping it for a fixed 250 ms
+instead left it behind a long run, since idle sites had stopped asking by then.
 
 ## What a single faulty site could do
 

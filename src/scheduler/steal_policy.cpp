@@ -28,6 +28,12 @@ bool has_new_homed_frames(const FrameRunner& runner, TimePoint now) {
          now < (oldest != nullptr ? oldest->ready_time : runner.get_graph().get_last_homing_time()) + kHomeArrivalTime;
 }
 
+/// The site that has passed a frame on is idle, and would take it back before a worker has been started for it here.
+bool keeps_passed_frame(const Dispatcher& dispatcher, const FrameRunner& runner, SiteId thief) {
+  const SiteId previous_site = find_previous_site(runner.get_graph().get_ready_queue().get_oldest_continuation());
+  return previous_site == thief || (previous_site != kNoSite && dispatcher.has_idle_worker());
+}
+
 /// Returns the shard in which the thief of `request` takes frames of `runner`, or kNoShard.
 ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
   const Shard& shard = runner.get_link().get_shard();
@@ -127,8 +133,8 @@ bool forward_frame(FrameRunner& runner, SiteId thief, const StealRequest& reques
   const Frame* oldest = queue.get_oldest_continuation();
   // The moves of a longer queue are left to bursts and steals.
   if (oldest == nullptr || oldest->is_at_home || is_oldest_frame_a_writer(runner) || queue.has_burst() ||
-      is_kept_from(oldest, thief, runner.get_link().get_platform().loop.get_time()) ||
-      get_receiver(runner, request) == kNoShard || !runner.get_link().may_run_on(thief) ||
+      find_previous_site(oldest) != kNoSite || get_receiver(runner, request) == kNoShard ||
+      !runner.get_link().may_run_on(thief) ||
       saved_time <=
           (oldest->header.spec.accesses.empty() ? 1 : kLeafMoveRoundTripCount) * Duration(request.round_trip_ns)) {
     return false;
@@ -143,7 +149,7 @@ bool share_frames(const Dispatcher& dispatcher, SiteId thief, const StealRequest
   std::ranges::copy_if(dispatcher.get_runners(), std::back_inserter(candidates), [&](const FrameRunner* runner) {
     return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
            runner->get_link().may_run_on(thief) && !has_new_homed_frames(*runner, now) && !is_dormant(*runner, now) &&
-           !is_kept_from(runner->get_graph().get_ready_queue().get_oldest_continuation(), thief, now) &&
+           !keeps_passed_frame(dispatcher, *runner, thief) &&
            (request.kind != Kind::kBusy ||
             runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
   });

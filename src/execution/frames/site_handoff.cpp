@@ -5,8 +5,6 @@
 namespace neap {
 namespace {
 
-/// The time for a site to load the module and start a worker.
-constexpr Duration kArrivalTime = std::chrono::milliseconds(250);
 /// A continuation frame has no anchor. One with this in `anchor.high` has the site that it has left in `anchor.low`.
 constexpr uint64_t kHandoffMarker = UINT64_MAX;
 
@@ -21,9 +19,8 @@ bool is_declined(const TaskResult& result) {
   return has_site_choice(result) && result.outputs.back().value.as_string_view() == kDeclinedValue;
 }
 
-bool is_kept_from(const Frame* frame, SiteId thief, TimePoint now) {
-  return frame != nullptr && frame->header.anchor.high == kHandoffMarker &&
-         (frame->header.anchor.low == thief || now < frame->ready_time + kArrivalTime);
+SiteId find_previous_site(const Frame* frame) {
+  return frame != nullptr && frame->header.anchor.high == kHandoffMarker ? frame->header.anchor.low : kNoSite;
 }
 
 void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, TaskResult& result) {

@@ -8,9 +8,8 @@ namespace neap {
 /// `result`. The frame stays in `result` if no other site works.
 void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, TaskResult& result);
 
-/// Returns whether `frame`, which may be null, has come from a site choice, and must not go to `thief` now. Otherwise
-/// the site that it has left, which is idle, could take it back before any other has started a worker for it.
-bool is_kept_from(const Frame* frame, SiteId thief, TimePoint now);
+/// Returns the site that has passed `frame` on by a site choice, or kNoSite. `frame` may be null.
+SiteId find_previous_site(const Frame* frame);
 
 /// Returns whether the task has only passed its work on.
 bool is_declined(const TaskResult& result);
