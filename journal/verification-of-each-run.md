@@ -22,10 +22,9 @@ A module cannot see the pool, but must know whether a second site exists. So it 
 Two mechanisms of the runtime take a short success for a fact about the task. An idle site is offered every long task, and one that declined it would have "finished first" and
 stopped the real run, so such a result counts as a failure of the offer. It is also left out of the peak run time, from which tasks become overdue.
 
-The site that has passed a frame on is idle, and steals it back. My first answer was a pause before each decline. It cannot work, since the pause ends before the frame leaves.
-In a test, one frame went back and forth 25,000 times in four minutes: each time it was stolen before its receiver had started a worker. So the frame now names the site that it
-has left. While it is the oldest of its queue, that site cannot steal there, and no other can while a worker is idle. Keeping it for a fixed 250 ms
-instead left it behind a long run, since idle sites had stopped asking by then.
+In a test, one frame went back and forth 25,000 times in four minutes. I blamed the idle sender for stealing it back, and kept the frame from thieves for 250 ms. That changed nothing, except that
+a frame could now stay behind a long run, since idle sites had stopped asking by then. The cause was item affinity: the frame did not say that it had left its creator, so its receiver
+sent it to the site that had its inputs. The rule against the sender's steals stays, without the delay, for the time in which the receiver is busy.
 
 ## What a single faulty site could do
 

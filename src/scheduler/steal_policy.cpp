@@ -28,7 +28,7 @@ bool has_new_homed_frames(const FrameRunner& runner, TimePoint now) {
          now < (oldest != nullptr ? oldest->ready_time : runner.get_graph().get_last_homing_time()) + kHomeArrivalTime;
 }
 
-/// The site that has passed a frame on is idle, and would take it back before a worker has been started for it here.
+/// The site that has passed a frame on is often idle, and would take it back only to pass it on again.
 bool keeps_passed_frame(const Dispatcher& dispatcher, const FrameRunner& runner, SiteId thief) {
   const SiteId previous_site = find_previous_site(runner.get_graph().get_ready_queue().get_oldest_continuation());
   return previous_site == thief || (previous_site != kNoSite && dispatcher.has_idle_worker());

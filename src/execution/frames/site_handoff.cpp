@@ -1,23 +1,12 @@
 #include "execution/frames/site_handoff.h"
 
-#include "task/site_choice.h"
-
 namespace neap {
 namespace {
 
 /// A continuation frame has no anchor. One with this in `anchor.high` has the site that it has left in `anchor.low`.
 constexpr uint64_t kHandoffMarker = UINT64_MAX;
 
-bool has_site_choice(const TaskResult& result) {
-  return !result.outputs.empty() && result.outputs.back().key == kSiteChoiceKey &&
-         result.frames.size() == kSiteChoiceCount;
-}
-
 }  // namespace
-
-bool is_declined(const TaskResult& result) {
-  return has_site_choice(result) && result.outputs.back().value.as_string_view() == kDeclinedValue;
-}
 
 SiteId find_previous_site(const Frame* frame) {
   return frame != nullptr && frame->header.anchor.high == kHandoffMarker ? frame->header.anchor.low : kNoSite;
@@ -39,6 +28,7 @@ void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, 
   if (index > 0 && result.frames.front().spec.slot_count == 0) {
     NewFrame chosen = std::move(std::exchange(result.frames, {}).front());
     FrameHeader header{chosen.id, std::move(chosen.spec), frame.depth + 1};
+    header.key = link.get_shard().get_id();  // It has left its creator, and so does not go to its items.
     header.anchor.high = kHandoffMarker;
     header.anchor.low = local_site;
     link.send_to_peer(shards_by_distance.begin()->second, std::vector{ReadyFrame{std::move(header)}});

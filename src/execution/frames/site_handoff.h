@@ -1,6 +1,7 @@
 #pragma once
 
 #include "execution/attempt_link.h"
+#include "task/site_choice_result.h"
 
 namespace neap {
 
@@ -10,8 +11,5 @@ void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, 
 
 /// Returns the site that has passed `frame` on by a site choice, or kNoSite. `frame` may be null.
 SiteId find_previous_site(const Frame* frame);
-
-/// Returns whether the task has only passed its work on.
-bool is_declined(const TaskResult& result);
 
 }  // namespace neap

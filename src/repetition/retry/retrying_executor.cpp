@@ -4,9 +4,9 @@
 
 #include "base/assert.h"
 #include "catalog/explanation.h"
-#include "execution/frames/site_handoff.h"
 #include "membership/large_pool.h"
 #include "parameters/repetition.h"
+#include "task/site_choice_result.h"
 
 namespace neap {
 namespace {
