@@ -31,8 +31,6 @@ catalog shard. So the blocks needed no change to it and no message between sites
 
 Short values now travel and are stored in one batch for each task, in place of a message and a record each.
 
-MEASUREMENTS
-
 ## What is left
 
 - A `--durable` program's output still passes through its catalog shard, since it cannot start again if a block is lost.

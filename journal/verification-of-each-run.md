@@ -37,5 +37,3 @@ The view has no CPU models. A run that meets its first site's model therefore tr
 
 The catalog serves the index of a running program in the order of arrival. A cursor names a count and a hash of the batches so far, so a rollback or a failover that changes them
 is detected without any stored state. A run's files and its outcome come from different sites in any order, and the client assembles them.
-
-MEASUREMENTS
