@@ -113,5 +113,4 @@ that reply promises nothing, and send one shard's references in one request.
 
 - A server's archive of a program's inputs is on its disk once for each program, and a server that spills keeps a second copy of its bodies.
 - Frames do not go to the sites that have their bodies, and a site serves others only the bodies that a program there still uses.
-- The pins of an upload that arrive after its expiry, in a shard that had none, stay until the next recovery if the client then dies.
 - The use order of files is lost in a restart, after which the oldest file goes first.

@@ -16,7 +16,7 @@ Reading found the first five. The sixth appeared when the fix of the fifth was c
 | A stall of all disks moves nothing | Each sync takes 6.5 s on all five sites | The leader stepped down, and the pool had no quorum 40 s later. 0.7.0 kept it. | The quorum stays |
 | The same | The same | 21 views, a suspect site, and reads of up to 25 s. 0.7.0 had no new view, and reads under 1 s. The leader accepted its own sync of 6.5 s as proof that its disk works. | The leader now discards a sync of over 4 s. `MovesNothingIfAllDisksAreAsSlow` failed in 8 of 8 simulated cases without that. It has not been repeated on real processes. |
 
-A data set's upload that has expired can still get pins in a shard where it had none, and they leak if its client then dies. This was only read, and is not fixed.
+A data set's upload that has expired can still get pins in a shard where it had none, and they leak if its client then dies. Every shard now keeps a tombstone of the upload, and `DataSetInterleaving` has that case.
 
 ## What held
 

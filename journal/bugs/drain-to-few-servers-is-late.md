@@ -18,6 +18,8 @@ the handover of checkpoints that are soon replaced, and the running programs' to
 `Drain.DISABLED_TwoHundredOf420SitesLeaveInThirtySeconds` fails too: a leave takes 6.3 times its allowance, against 2. Sites with small replicas hand over
 other sites' checkpoint parts for 15 to 20 s, which that allowance does not count. Its other assertions hold. It takes six minutes, and stays disabled.
 
+**Since then,** files follow their shards to the new replicas, and the test takes 293 s ([measurements](../transfer-scheduler.md)).
+
 **Status.** Open.
 
 **Test.** `CongestedDrain.EndsInTimeIfTheShardsNeedHalfOfThat` is expected to fail. So is `OverloadedVoters.ReleaseEachLeaverOfADrain`, in which
