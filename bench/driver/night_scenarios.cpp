@@ -26,7 +26,13 @@ constexpr double kMaxTileMs = 50;
 constexpr double kMaxTileCellCount = 1.75e6;
 /// Rain on all cells makes this many times the updates of local storms.
 constexpr double kUniformRainFactor = 2.5;
-constexpr double kMaxTimedMemberS = 5;
+/// A timed member may take this share of the night's work, within the two limits. The larger one admits the smallest
+/// forecasts of the full night, whose later rounds have more dry blocks and so cost less.
+constexpr double kTimedWorkShare = 0.01;
+constexpr double kMinTimeLimitS = 5;
+constexpr double kMaxTimeLimitS = 42;
+/// The members that are timed together have at least this share of the largest one's work, so that all cores stay busy.
+constexpr double kMinTimedWorkRatio = 0.8;
 constexpr double kMaxTimedCellCount = 1.1e6;
 
 /// Returns the fraction of all cells that the catchment of `rank`, from 1, has.
@@ -121,18 +127,25 @@ double sum_nominal_work_s(const std::vector<ForecastScenario>& scenarios) {
                                std::mem_fn(&ForecastScenario::nominal_work_s));
 }
 
-ForecastScenario generate_timed_member(NightSize size, uint64_t seed) {
+std::vector<ForecastScenario> generate_timed_members(NightSize size, uint64_t seed) {
+  const double limit_s =
+      std::clamp(kTimedWorkShare * sum_nominal_work_s(generate_night(size, seed)), kMinTimeLimitS, kMaxTimeLimitS);
   size.member_count = 1;
+  std::vector<ForecastScenario> members;
   for (const ForecastScenario& scenario : generate_night(size, seed)) {
-    if (scenario.nominal_work_s <= kMaxTimedMemberS) {
-      return scenario;
+    if (scenario.nominal_work_s <= limit_s &&
+        (members.empty() || scenario.nominal_work_s >= kMinTimedWorkRatio * members.front().nominal_work_s)) {
+      members.push_back(scenario);
     }
   }
+  if (!members.empty()) {
+    return members;
+  }
   size.cell_count *= std::min(1.0, kMaxTimedCellCount / generate_night(size, seed).back().cell_count);
-  while (generate_night(size, seed).back().nominal_work_s > kMaxTimedMemberS) {
+  while (generate_night(size, seed).back().nominal_work_s > limit_s) {
     size.simulated_s -= size.simulated_s / 10;
   }
-  return generate_night(size, seed).back();
+  return {generate_night(size, seed).back()};
 }
 
 ForecastScenario generate_sample_forecast() {

@@ -70,9 +70,9 @@ std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t see
 
 double sum_nominal_work_s(const std::vector<ForecastScenario>& scenarios);
 
-/// Returns one member of the largest forecast of the night whose members take a few seconds. If there is none, it is
-/// one of the smallest forecast, with fewer cells and a shorter duration (journal/night-benchmark.md).
-ForecastScenario generate_timed_member(NightSize size, uint64_t seed);
+/// Returns one member of each of the night's largest forecasts that are short enough to be timed. If there is none, it
+/// returns one of the smallest forecast, with fewer cells and a shorter duration (journal/night-benchmark.md).
+std::vector<ForecastScenario> generate_timed_members(NightSize size, uint64_t seed);
 
 /// Returns a forecast of one member that takes under a second.
 ForecastScenario generate_sample_forecast();

@@ -61,11 +61,13 @@ class NightWorkload final : public Workload {
   std::vector<double> measure_costs() override {
     // A host with no site needs the sample's digests too.
     const uint32_t copy_count = std::max(context_.options.get_local_core_count(), 1U);
-    const ForecastScenario scenario =
-        scenarios_.empty() ? generate_sample_forecast() : generate_timed_member(size_, context_.options.seed);
+    const std::vector<ForecastScenario> members = scenarios_.empty()
+                                                      ? std::vector{generate_sample_forecast()}
+                                                      : generate_timed_members(size_, context_.options.seed);
     std::atomic<double> mean_cost_s = 0;
     run_in_parallel(copy_count, copy_count, [&](size_t copy_index) {
-      const Json sample = run_sequentially(context_.options, context_.directory, scenario, copy_index);
+      const Json sample =
+          run_sequentially(context_.options, context_.directory, members[copy_index % members.size()], copy_index);
       mean_cost_s +=
           sample.at("useful_cpu_s").get<double>() / get_update_count(sample, "owned_update_count") / copy_count;
       if (copy_index == 0 && scenarios_.empty()) {
