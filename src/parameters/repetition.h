@@ -17,6 +17,13 @@ NEAP_PARAMETER(double, audit_budget_bytes_per_s, 10e6, 1e5, 1e8);
 NEAP_PARAMETER(Duration, max_audit_debt, 2s, 2s, 8s);
 /// Only the first choice may accept the audit of a long task for at least this long.
 NEAP_PARAMETER(Duration, audit_offer_interval, 50ms, 10ms, 200ms);
+/// A run that another one verifies draws this share of the usual samples. They only find slow and faulty sites.
+NEAP_PARAMETER(double, verified_sample_share, 0.125, 0.01, 1);
+/// A site may be slow for as long as it has worked well before, up to this time. Another process of its owner often
+/// ends sooner than the site's frames could move away and back.
+NEAP_PARAMETER(Duration, max_tolerated_slowness, 3s, 100ms, 6s);
+/// A backup compares its speed with a primary's each time that it has repeated this much of the primary's run time.
+NEAP_PARAMETER(Duration, speed_comparison_time, 8s, 100ms, 60s);
 /// A failed or overdue task is offered to this many sites at once.
 NEAP_PARAMETER(size_t, retry_offer_count, 3, 1, 6);
 /// A site starts no further task while this many for each worker have no local run.

@@ -291,7 +291,7 @@ void RepetitionQueue::submit_served_tasks() {
     const Duration delay =
         kSampleDelayFactor * entry.repetition.origin_run_time / std::max(executor_.get_worker_count(), 1U);
     return executor_.has_capacity() &&
-           now >= std::max(entry.add_time, last_audit_end_time_) + std::min(delay, parameters::max_audit_delay);
+           now >= std::max(entry.add_time, last_sample_end_time_) + std::min(delay, parameters::max_audit_delay);
   });
 }
 
@@ -409,7 +409,7 @@ RepetitionQueue::Run RepetitionQueue::take_run(TaskId task) {
   Run run = std::move(runs_.extract(task).mapped());
   std::erase(run.group->running_tasks_, task);
   if (run.inputs.task.is_audit) {
-    last_audit_end_time_ = platform_.loop.get_time();
+    last_sample_end_time_ = run.group->settings_.purpose == kSample ? platform_.loop.get_time() : last_sample_end_time_;
     audit_close_timer_.start(kIdleAuditWorkerTimeout, [this] { close_audit_workers(); });
   }
   return run;
@@ -467,7 +467,11 @@ void RepetitionQueue::resume_task(TaskId task, ItemSnapshot answer) {
 void RepetitionQueue::handle_task_result(TaskResult result) {
   const Run run = take_run(result.id);
   if (run.group->settings_.purpose == kBackup && run.site == membership_.get_local_process().site) {
-    backup_run_time_ += Duration(result.run_time_ns);
+    const Repetition& repetition = run.group->entries_.at(run.index).repetition;
+    // The logged time of a retried task is not that of its origin.
+    const bool is_comparable = result.error.empty() && repetition.origin == run.group->settings_.primary;
+    on_backup_run_(Duration(result.run_time_ns), is_comparable ? repetition.origin : kNoSite,
+                   repetition.origin_run_time);
   }
   uint64_t digest = kNoDigest;
   if (result.error.empty() && !is_retry(run.group->settings_.purpose)) {

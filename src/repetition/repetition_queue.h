@@ -37,10 +37,14 @@ using CatalogRequester = std::function<void(catalog::Request, absl::AnyInvocable
 
 class RepetitionQueue {
  public:
+  /// A backup's repetition has taken `run_time` here, and `origin_time` on `origin` unless that is kNoSite.
+  using BackupRunHandler = std::function<void(Duration run_time, SiteId origin, Duration origin_time)>;
+
   /// `retrying_executor` wraps `executor`, and takes the runs for which is_for_replica() holds.
   RepetitionQueue(Platform& platform, const Membership& membership, Executor& executor, Executor& retrying_executor,
                   CatalogRequester send_request);
   void set_source(TaskSource& source) { source_ = &source; }
+  void set_backup_run_handler(BackupRunHandler handler) { on_backup_run_ = std::move(handler); }
 
   /// As in Executor, but each of several users may open and close a program.
   bool open_program(const ProgramUid& program, const Sha256Digest& module_digest);
@@ -50,8 +54,6 @@ class RepetitionQueue {
   const std::vector<RepetitionGroup*>& get_groups(RepetitionPurpose purpose) const {
     return groups_.at(static_cast<size_t>(purpose));
   }
-  /// Returns the run time of the backups' repetitions that have ended here.
-  Duration get_backup_run_time() const { return backup_run_time_; }
   size_t count_running_tasks(RepetitionPurpose purpose) const;
   /// Returns the number of workers that repetitions occupy, apart from audits and the runs that a frame would displace.
   size_t count_reserved_workers() const;
@@ -141,6 +143,7 @@ class RepetitionQueue {
   Executor& retrying_executor_;
   CatalogRequester send_request_;
   TaskSource* source_ = nullptr;
+  BackupRunHandler on_backup_run_;
   std::array<std::vector<RepetitionGroup*>, kRepetitionPurposeCount> groups_;
   absl::btree_map<TaskId, Run> runs_;
   TaskId last_task_id_ = kMaxOwnTaskId;
@@ -149,9 +152,8 @@ class RepetitionQueue {
   std::map<ProgramUid, Timer> module_fetches_;  ///< A timer delays the next fetch after a failed one.
   bool has_retry_offer_ = false;
   bool has_dispute_ = false;
-  Duration backup_run_time_{};
   TimePoint last_capacity_time_;
-  TimePoint last_audit_end_time_;
+  TimePoint last_sample_end_time_;
   Timer poll_timer_{platform_.loop};
   Timer audit_close_timer_{platform_.loop};
 };

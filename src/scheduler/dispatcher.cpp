@@ -211,7 +211,7 @@ void Dispatcher::stop_workers() {
 void Dispatcher::fill_counters(EngineCounters& counters) const {
   idle_account_.update_counters();
   counters.committed_frame_count = committed_frame_count_;
-  counters.run_time_ns = (total_run_time_ + repetitions_.get_backup_run_time()).count();
+  counters.run_time_ns = total_run_time_.count();
   counters.program_count = programs_.size();
   counters.running_task_count = count_local_tasks();
   for (const FrameRunner* runner : runners_) {

@@ -37,6 +37,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   bool is_replaying() const { return !get_replays().empty(); }
   /// Sets the speed by which all runners convert between their run times and work.
   void set_speed(double speed);
+  double get_speed() const { return speed_; }
   uint32_t get_worker_count() const override { return is_stopped_ ? 0 : executor_.get_worker_count(); }
   /// Omits the workers that long tasks of attempts other than `attempt` block.
   uint32_t count_available_workers(const AttemptId& attempt) const {

@@ -19,13 +19,6 @@
 namespace neap {
 namespace {
 
-/// Fewer slow tasks in a row may have been preempted, and say nothing about the site's speed.
-constexpr uint32_t kMinSpeedSampleCount = 6;
-/// A machine whose cores are all busy can take twice as long as an equal idle one.
-constexpr double kMinSlowdown = 2.5;
-/// One page fault or preemption can multiply a shorter run time.
-constexpr Duration kMinComparedTime = std::chrono::milliseconds(1);
-
 /// A state machine that tells the engine when replication destroys it.
 template <class Machine>
 class HostedMachine final : public Machine {
@@ -72,7 +65,7 @@ class SiteEngine final : public Engine {
         checking_executor_(executor, membership),
         repetitions_(platform, membership, messenger, checking_executor_,
                      std::bind_front(&SiteEngine::submit_request, this),
-                     std::bind_front(&SiteEngine::handle_sample, this)),
+                     std::bind_front(&SpeedMonitor::handle_sample, &speed_monitor_)),
         dispatcher_(
             platform, repetitions_,
             [this] {
@@ -90,7 +83,7 @@ class SiteEngine final : public Engine {
         thief_(platform, membership, messenger, dispatcher_, balancer_, gossip_,
                [this](ShardKind kind) { return select_shard(kind); }),
         victim_(platform, membership, messenger, dispatcher_, balancer_, gossip_, thief_),
-        speed_monitor_(platform, membership, messenger, dispatcher_, balancer_, victim_),
+        speed_monitor_(platform, membership, messenger, repetitions_, dispatcher_, balancer_, victim_),
         offloader_(platform, membership, messenger, dispatcher_),
         gateway_(platform, membership, messenger, checkpoint_store, [this](ShardId id) {
           const auto found = catalog_shards_.find(id);
@@ -108,6 +101,10 @@ class SiteEngine final : public Engine {
                      [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); },
                      [&](const auto& content) { balancer_.handle_message(sender.site, content); }},
           decode<SchedulerMessage>(message));
+    });
+    repetitions_.queue.set_backup_run_handler([this](Duration run_time, SiteId origin, Duration origin_time) {
+      backup_run_time_ += run_time;
+      speed_monitor_.compare_backup_run(origin, run_time, origin_time);
     });
     if (checkpoint_store != nullptr) {
       checkpoint_store->set_retention_handler(
@@ -176,6 +173,7 @@ class SiteEngine final : public Engine {
   EngineCounters get_counters() const override {
     EngineCounters counters = counters_;
     dispatcher_.fill_counters(counters);
+    counters.run_time_ns += backup_run_time_.count();
     counters.audited_task_count += repetitions_.counters.task_count;
     counters.audit_mismatch_count += repetitions_.counters.mismatch_count;
     counters.audit_run_time_ns += repetitions_.counters.run_time_ns;
@@ -215,51 +213,6 @@ class SiteEngine final : public Engine {
       }
     }
     return kNoShard;
-  }
-
-  /// Returns whether a verified program runs here, and would lack a second site without this one.
-  bool is_needed_for_verification() const {
-    const auto is_confined = [](const FrameRunner* runner) {
-      return runner->get_link().get_site_filter().excludes_sites();
-    };
-    return std::ranges::any_of(dispatcher_.get_runners(), is_confined) &&
-           list_working_sites(membership_.get_view()).size() <= 2;
-  }
-
-  void handle_sample(SiteId auditor, const repetition::SampleReport& report) {
-    const Duration origin_time(report.origin_time_ns);
-    const bool is_slow = origin_time >= kMinSlowdown * Duration(report.auditor_time_ns);
-    if (!is_slow) {
-      slow_counts_.erase(auditor);
-    }
-    if (origin_time < kMinComparedTime && !report.is_speed_sample) {
-      return;
-    }
-    const uint32_t slow_count = is_slow && origin_time >= kMinComparedTime ? ++slow_counts_[auditor] : 0;
-    speed_monitor_.compare_runs(auditor, Duration(report.origin_time_ns), Duration(report.auditor_time_ns));
-    const bool is_harmless =
-        speed_monitor_.is_speed_published() && report.origin_time_ns < kHarmfulSlowdown * report.auditor_time_ns;
-    if (slow_count == 0 || is_harmless || is_needed_for_verification()) {
-      if (report.is_speed_sample) {
-        repetitions_.health.clear_slowness();
-      }
-      return;
-    }
-    if (slow_count >= kMinSpeedSampleCount) {
-      const double speed = 1.0 * Duration(report.auditor_time_ns) / Duration(report.origin_time_ns);
-      balancer_.handle_message(auditor, SpeedReport{speed});
-    }
-    // The plans of a spanning collection size each part by its site's speed, so a slow part delays no other.
-    const bool is_planned = std::ranges::any_of(dispatcher_.get_runners(), [this](const FrameRunner* runner) {
-      return runner->get_graph().is_coupled() &&
-             list_working_sites(membership_.get_view(), runner->get_link().get_site_filter()).size() > 1;
-    });
-    if (!is_planned && repetitions_.health.record_slowness(auditor, report)) {
-      repetitions_.audit_sender.get_speed_sampler().request_sample(Duration(report.origin_time_ns));
-    }
-    if (slow_count < kMinSpeedSampleCount) {
-      repetitions_.audit_sender.draw_next_task();
-    }
   }
 
   bool is_write_blocked_by(ShardId holder) const {
@@ -306,7 +259,7 @@ class SiteEngine final : public Engine {
   std::map<ShardId, WorkShard*> work_shards_;
   std::map<ShardId, const WorkShardFollower*> followers_;
   size_t lost_shard_count_ = 0;
-  std::map<SiteId, uint32_t> slow_counts_;  ///< Of the consecutive slow samples, by auditor.
+  Duration backup_run_time_{};
   ShardCheckingExecutor checking_executor_;
   RepetitionService repetitions_;
   Dispatcher dispatcher_;

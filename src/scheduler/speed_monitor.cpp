@@ -1,6 +1,8 @@
 #include "scheduler/speed_monitor.h"
 
 #include "membership/large_pool.h"
+#include "membership/site_profile.h"
+#include "parameters/repetition.h"
 #include "scheduler/steal_policy.h"
 
 namespace neap {
@@ -8,6 +10,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Fewer slow tasks in a row may have been preempted, and say nothing about the site's speed.
+constexpr uint32_t kMinSpeedSampleCount = 6;
+/// A machine whose cores are all busy can take twice as long as an equal idle one.
+constexpr double kMinSlowdown = 2.5;
+/// One page fault or preemption can multiply a shorter run time.
+constexpr Duration kMinComparedTime = std::chrono::milliseconds(1);
 constexpr double kMaxSlowSpeed = 0.92;
 /// An audit may wait for a worker, or for its module.
 constexpr int kConfirmationTaskCount = 16;
@@ -32,11 +40,12 @@ Duration estimate_task_time(const FrameRunner& runner) {
 
 }  // namespace
 
-SpeedMonitor::SpeedMonitor(Platform& platform, const Membership& membership, Messenger& messenger,
-                           Dispatcher& dispatcher, Balancer& balancer, Victim& victim)
+SpeedMonitor::SpeedMonitor(Platform& platform, Membership& membership, Messenger& messenger,
+                           RepetitionService& repetitions, Dispatcher& dispatcher, Balancer& balancer, Victim& victim)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
+      repetitions_(repetitions),
       dispatcher_(dispatcher),
       balancer_(balancer),
       victim_(victim) {}
@@ -83,7 +92,7 @@ void SpeedMonitor::request_audit(Duration task_time, Backoff& backoff) {
       task_time <= std::max(kMaxCheapAuditTime, find_measured_runner()->get_link().get_age() / kMinAgeTaskCount)) {
     backoff.task_count = std::min(kBackoffFactor * backoff.task_count, kMaxBackoffTaskCount);
     backoff.end_time = now + std::min(backoff.task_count * task_time, kMaxSpeedLifetime);
-    dispatcher_.get_audit_sender().draw_similar_task(task_time);
+    repetitions_.audit_sender.draw_similar_task(task_time);
   }
 }
 
@@ -107,6 +116,70 @@ void SpeedMonitor::compare_runs(SiteId peer, Duration local_time, Duration peer_
     balancer_.handle_message(source, SpeedReport{speed});
   }
   publish_speed(speed, std::clamp(kSpeedLifetimeTaskCount * local_time, kMinSpeedLifetime, kMaxSpeedLifetime));
+}
+
+bool SpeedMonitor::is_needed_for_verification() const {
+  const auto is_confined = [](const FrameRunner* runner) {
+    return runner->get_link().get_site_filter().excludes_sites();
+  };
+  return std::ranges::any_of(dispatcher_.get_runners(), is_confined) &&
+         list_working_sites(membership_.get_view()).size() <= 2;
+}
+
+void SpeedMonitor::handle_sample(SiteId auditor, const repetition::SampleReport& report) {
+  const Duration origin_time(report.origin_time_ns);
+  const bool is_slow = origin_time >= kMinSlowdown * Duration(report.auditor_time_ns);
+  if (!is_slow) {
+    slow_counts_.erase(auditor);
+  }
+  if (origin_time < kMinComparedTime && !report.is_speed_sample) {
+    return;
+  }
+  const uint32_t slow_count = is_slow && origin_time >= kMinComparedTime ? ++slow_counts_[auditor] : 0;
+  compare_runs(auditor, Duration(report.origin_time_ns), Duration(report.auditor_time_ns));
+  const bool is_harmless = is_speed_published() && report.origin_time_ns < kHarmfulSlowdown * report.auditor_time_ns;
+  if (slow_count == 0 || is_harmless || is_needed_for_verification()) {
+    if (report.is_speed_sample) {
+      repetitions_.health.clear_slowness();
+    }
+    return;
+  }
+  if (slow_count >= kMinSpeedSampleCount) {
+    const double speed = 1.0 * Duration(report.auditor_time_ns) / Duration(report.origin_time_ns);
+    balancer_.handle_message(auditor, SpeedReport{speed});
+  }
+  // The plans of a spanning collection size each part by its site's speed, so a slow part delays no other.
+  const bool is_planned = std::ranges::any_of(dispatcher_.get_runners(), [this](const FrameRunner* runner) {
+    return runner->get_graph().is_coupled() &&
+           list_working_sites(membership_.get_view(), runner->get_link().get_site_filter()).size() > 1;
+  });
+  if (!is_planned && repetitions_.health.record_slowness(auditor, report)) {
+    repetitions_.audit_sender.get_speed_sampler().request_sample(Duration(report.origin_time_ns));
+  }
+  if (slow_count < kMinSpeedSampleCount) {
+    repetitions_.audit_sender.draw_next_task();
+  }
+}
+
+void SpeedMonitor::compare_backup_run(SiteId primary, Duration local_time, Duration primary_time) {
+  const View& view = membership_.get_view();
+  const SiteInfo* info = view.find_site(primary);
+  if (info == nullptr || primary_time < kMinComparedTime) {
+    return;
+  }
+  RunTimes& sums = backup_run_times_[primary];
+  sums.local_time += local_time;
+  sums.primary_time += primary_time;
+  if (sums.primary_time < parameters::speed_comparison_time || sums.local_time <= Duration()) {
+    return;
+  }
+  // If repetitions are slower or faster than first runs, a site's primary and its backup err in opposite directions.
+  const double speed_ratio = 1.0 * sums.primary_time / sums.local_time;
+  send_scheduler_message(messenger_, primary, SpeedReport{dispatcher_.get_speed() / speed_ratio});
+  balancer_.handle_message(primary, SpeedReport{get_published_speed(*info) * speed_ratio});
+  membership_.publish_speed(dispatcher_.get_speed());
+  std::erase_if(backup_run_times_,
+                [&](const auto& entry) { return entry.first == primary || !view.sites.contains(entry.first); });
 }
 
 void SpeedMonitor::publish_speed(double speed, Duration lifetime) {

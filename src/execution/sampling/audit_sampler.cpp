@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "parameters/repetition.h"
+#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -35,7 +36,7 @@ void AuditSampler::schedule_speed_sample(Duration run_time) {
 bool AuditSampler::count_task(uint32_t microthread, Duration run_time) {
   schedule_speed_sample(run_time);
   is_speed_sample_ = sender_.get_speed_sampler().draw_task(run_time);
-  if (sender_.draw_task(run_time) || is_speed_sample_) {
+  if (sender_.draw_task(run_time, is_verified_run(link_.get_id())) || is_speed_sample_) {
     Debt& debt = debts_[microthread];
     debt = {std::min(debt.run_time, parameters::max_audit_debt) + std::max(run_time, 1ns), kMinOfferInterval};
   }

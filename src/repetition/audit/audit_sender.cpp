@@ -54,7 +54,7 @@ void AuditSender::handle_view_change() {
   }
 }
 
-bool AuditSender::draw_task(Duration run_time) {
+bool AuditSender::draw_task(Duration run_time, bool is_verified) {
   const double earned_bytes =
       parameters::audit_budget_bytes_per_s * get_fraction() * std::chrono::duration<double>(run_time).count();
   budget_bytes_ = std::min(budget_bytes_ + earned_bytes, kMaxBudgetBytes);
@@ -67,7 +67,7 @@ bool AuditSender::draw_task(Duration run_time) {
     draw_next_task();
   }
   if (gap_task_count_ > 0) {
-    --gap_task_count_;
+    gap_task_count_ -= is_verified && !probation_timer_.is_pending() ? parameters::verified_sample_share : 1;
     return false;
   }
   draw_gap();

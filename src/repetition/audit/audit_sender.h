@@ -16,7 +16,7 @@ class AuditSender {
   const View& get_view() const { return placer_.get_view(); }
   SiteId get_local_site() const { return placer_.get_local_site(); }
   /// Adds a task to the byte budget, and returns whether it is in the sample.
-  bool draw_task(Duration run_time);
+  bool draw_task(Duration run_time, bool is_verified);
   void draw_next_task() { gap_task_count_ = 0; }
   /// Draws the next task whose run time is within a small factor of `run_time`.
   void draw_similar_task(Duration run_time) { similar_run_time_ = run_time; }

@@ -92,6 +92,7 @@ void RemoteAudit::send_offers() {
 void RemoteAudit::handle_acceptance(SiteId server, Duration run_time) {
   start_run(server);
   if (run_time > kMaxAuditorSlowdown * get_run_time() && remote_.get_run_count() == 1) {
+    slow_auditor_ = server;
     send_offers();
   } else {
     remote_.withdraw_offers();
@@ -159,7 +160,7 @@ void RemoteAudit::handle_completion(SiteId server, std::vector<uint64_t> digests
 }
 
 void RemoteAudit::handle_loss(SiteId server) {
-  if (remote_.get_run_count() == 0) {
+  if (remote_.get_run_count() == (remote_.has_run(slow_auditor_) ? 1 : 0)) {
     const bool is_prompt = !is_working_site(placer_.get_view(), server) || (is_long(get_run_time()) && !is_awaited_);
     const Duration delay = is_prompt ? parameters::audit_offer_interval
                                      : kMinRetryDelay * (1U << std::min(loss_count_++, kMaxBackoffShift));

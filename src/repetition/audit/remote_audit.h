@@ -67,6 +67,7 @@ class RemoteAudit final : private RemoteRepetition::Listener {
   bool has_ended_ = false;
   std::optional<TimePoint> first_offer_time_;
   SiteId last_auditor_ = kNoSite;
+  SiteId slow_auditor_ = kNoSite;  ///< Its run does not end the search for a faster site.
   uint32_t awaited_start_count_ = 0;
   uint32_t loss_count_ = 0;
   Timer wait_timer_{placer_.get_platform().loop};

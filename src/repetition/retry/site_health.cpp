@@ -4,6 +4,7 @@
 
 #include "catalog/explanation.h"
 #include "membership/working_sites.h"
+#include "parameters/repetition.h"
 
 namespace neap {
 namespace {
@@ -26,6 +27,13 @@ SiteHealth::SiteHealth(Platform& platform, Membership& membership) : platform_(p
   membership.add_view_handler([this](const ViewChange& /*change*/) { update_view(); });
 }
 
+void SiteHealth::record_success(Duration run_time) {
+  healthy_time_ += wasted_time_ == Duration() && slowness_score_ == 0 ? run_time : Duration();
+  wasted_time_ = std::max(wasted_time_ - run_time, Duration());
+}
+
+Duration SiteHealth::get_tolerated_time() const { return std::min(healthy_time_, parameters::max_tolerated_slowness); }
+
 void SiteHealth::record_failure(TimePoint start_time, Duration run_time, const std::string& error) {
   if (count_wasted_run(start_time, std::max(run_time, kMinWastedTime))) {
     suspend_site(error, /*is_for_slowness=*/false);
@@ -33,7 +41,7 @@ void SiteHealth::record_failure(TimePoint start_time, Duration run_time, const s
 }
 
 void SiteHealth::record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description) {
-  if (count_wasted_run(start_time, run_time)) {
+  if (count_wasted_run(start_time, run_time) && start_time >= waste_tolerance_end_time_) {
     suspend_site(description, /*is_for_slowness=*/true);
   }
 }
@@ -43,9 +51,10 @@ bool SiteHealth::count_wasted_run(TimePoint start_time, Duration run_time) {
     return false;
   }
   const TimePoint now = platform_.loop.get_time();
-  record_success((now - std::exchange(last_waste_time_, now)) / kDecayDivisor);
+  wasted_time_ = std::max(wasted_time_ - (now - std::exchange(last_waste_time_, now)) / kDecayDivisor, Duration());
   if (wasted_time_ == Duration()) {
     wasted_run_count_ = 0;
+    waste_tolerance_end_time_ = start_time + get_tolerated_time();
   }
   wasted_time_ += run_time;
   // One incident hits all the tasks that run at the time.
@@ -67,10 +76,14 @@ bool SiteHealth::record_slowness(SiteId auditor, const repetition::SampleReport&
   const int step = slowdown >= kHarmfulSlowdown   ? kHarmfulSlowdownScore * (is_long ? 2 : 1)
                    : report.was_auditor_available ? 1
                                                   : -1;
+  const TimePoint start_time = platform_.loop.get_time() - Duration(report.origin_time_ns + report.auditor_time_ns);
+  if (slowness_score_ == 0) {
+    sample_tolerance_end_time_ = start_time + get_tolerated_time();
+  }
   if (report.is_speed_sample || slowness_score_ == 0) {
     slowness_score_ = std::clamp(slowness_score_ + step, 0, kMaxSlownessScore);
   }
-  if (slowness_score_ < kMaxSlownessScore || !report.is_speed_sample) {
+  if (slowness_score_ < kMaxSlownessScore || !report.is_speed_sample || start_time < sample_tolerance_end_time_) {
     return slowness_score_ > 0;
   }
   if (!suspension_) {
@@ -86,6 +99,7 @@ void SiteHealth::suspend_site(const std::string& reason, bool is_for_slowness) {
     return;
   }
   is_for_slowness_ = is_for_slowness;
+  healthy_time_ = {};
   const bool is_repeated = period_ > Duration() && platform_.loop.get_time() - resumption_time_ < kMaxPeriod;
   period_ = is_repeated ? std::min(2 * period_, kMaxPeriod) : kFirstPeriod;
   suspension_ = {reason.substr(0, kMaxReasonBytes), static_cast<uint32_t>(period_ / 1s)};

@@ -18,7 +18,7 @@ class SiteHealth {
  public:
   SiteHealth(Platform& platform, Membership& membership);
 
-  void record_success(Duration run_time) { wasted_time_ = std::max(wasted_time_ - run_time, Duration()); }
+  void record_success(Duration run_time);
   /// A run that was submitted at `start_time` has ended with `error`.
   void record_failure(TimePoint start_time, Duration run_time, const std::string& error);
   /// A run was stopped after `run_time`, since another site had completed the task.
@@ -33,6 +33,7 @@ class SiteHealth {
  private:
   /// Returns whether the site has wasted enough to be suspended.
   bool count_wasted_run(TimePoint start_time, Duration run_time);
+  Duration get_tolerated_time() const;
   bool may_suspend_site(bool is_for_slowness) const;
   /// Does nothing unless may_suspend_site() holds.
   void suspend_site(const std::string& reason, bool is_for_slowness);
@@ -46,6 +47,11 @@ class SiteHealth {
   uint32_t wasted_run_count_ = 0;
   TimePoint last_waste_time_;
   TimePoint last_count_time_;
+  Duration
+      healthy_time_{};  ///< The run time of the tasks that have succeeded without suspicion since the last suspension.
+  /// Only a run that starts after this time can suspend the site for its overdue runs, or for its samples.
+  TimePoint waste_tolerance_end_time_;
+  TimePoint sample_tolerance_end_time_;
   int slowness_score_ = 0;
   Duration period_{};  ///< Of the last suspension.
   TimePoint resumption_time_;

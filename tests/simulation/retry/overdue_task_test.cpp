@@ -201,6 +201,21 @@ TEST(SlowSite, IsNotInferredFromShortBursts) {
   EXPECT_EQ(fixture.count_fault_point("retry.site_suspended"), 0);
 }
 
+TEST(SlowSite, IsNotInferredFromAFewSecondsOfOverloadAfterAGoodRecord) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    RetryFixture fixture(6, 20ms, seed);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    fixture.run_program(RetryFixture::make_program("phases", 100, 15));
+    // Each site in turn gets a tenth of its core for 2.5 s.
+    fixture.select_fault = [&simulator](size_t index, const Task& /*task*/) {
+      const bool is_slow = std::cmp_equal(simulator.get_time().time_since_epoch() / 2500ms % 6, index);
+      return WorkerFault{.slowdown = is_slow ? 10.0 : 1.0};
+    };
+    fixture.run_program(RetryFixture::make_program("phases", 100, 100));
+    EXPECT_EQ(fixture.count_fault_point("retry.site_suspended"), 0) << "seed " << seed;
+  }
+}
+
 // Expected to fail: journal/bugs/known-n30-healthy-sites-suspended.md.
 TEST(KnownBug, EqualSitesOfAnOverloadedHostAreNotSuspended) {
   RetryFixture fixture(6, 20ms);
