@@ -249,9 +249,7 @@ void update_cells(StepCoefficients step, RowStep rows, BlockSet blocks) {
 [[gnu::flatten]] void advance_rows(const StepCoefficients& step, const RowStep& rows) {
   RowBuffer& north = *rows.north;
   RowBuffer& centre = *rows.centre;
-  const auto* prefetch_address = static_cast<const char*>(rows.prefetch_address);
-  const char* prefetch_end =
-      prefetch_address + ptrdiff_t{2} * max(rows.centre_columns.end - rows.centre_columns.begin, 0);
+  const char* prefetch_address = rows.prefetch_range.begin;
   const BlockSet centre_blocks = get_blocks(rows.centre_columns);
   const BlockSet north_blocks = get_blocks(rows.north_columns);
   select_face_blocks(north, centre);
@@ -276,7 +274,7 @@ void update_cells(StepCoefficients step, RowStep rows, BlockSet blocks) {
   advance_y_faces(step, rows, centre_blocks & centre.y_face_blocks, prefetch_address);
   visit_outlets(rows, Axis::kY, [&](int index) { get_outside_row(index)->depth[index] = 0; });
   correct_x_faces(step, rows, north_blocks & north.x_face_blocks, prefetch_address);
-  for (; prefetch_address < prefetch_end; prefetch_address += kCacheLineBytes) {
+  for (; prefetch_address < rows.prefetch_range.end; prefetch_address += kCacheLineBytes) {
     __builtin_prefetch(prefetch_address, 0, 2);
   }
   update_cells(step, rows, north_blocks & (north.y_face_blocks | centre.y_face_blocks | north.rain_blocks));
@@ -351,6 +349,10 @@ void prepare_row(RowBuffer& row, Interval columns, const float* bed_m, ptrdiff_t
 void set_bank_factors(const RowBuffer& north, RowBuffer& row, const RowBuffer& south, Interval columns,
                       const float* bed_m, ptrdiff_t bed_stride) {
   for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount, bed_m += kLaneCount) {
+    if (row.wet_flags[i / kBlockWidth] == 0) {
+      store(row.bank_factor + i, Floats{} + 1);
+      continue;
+    }
     const Floats depth = max_positive(load_depths(row.depth + i), kDry);
     const auto get_face_depth = [=](const Depth* neighbour, ptrdiff_t bed_offset) {
       const Floats rise = (load(bed_m + bed_offset) - load(bed_m)) * static_cast<float>(kQuantaPerMetre);

@@ -106,6 +106,12 @@ struct RowFeatures {
   size_t outlet_count = 0;
 };
 
+/// Bytes that a later row needs.
+struct PrefetchRange {
+  const char* begin = nullptr;
+  const char* end = nullptr;
+};
+
 /// The position of one step that moves over the rows. Columns are indexes into the buffers.
 struct RowStep {
   RowBuffer* north;
@@ -115,7 +121,7 @@ struct RowStep {
   Interval centre_columns;
   const RowFeatures* features;  ///< Of the centre row.
   int step;
-  const void* prefetch_address;  ///< Of two bytes for each of `centre_columns`.
+  PrefetchRange prefetch_range;
 };
 
 /// Adjacent cells of a state, in 14 bytes each.

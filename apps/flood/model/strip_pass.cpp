@@ -126,32 +126,37 @@ void StripPass::load_row(int row, RowBuffer& buffer) {
   }
 }
 
-StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, int stored_row) const {
-  const auto find_cells = [&](const StateView& state, int row) {
-    const Interval columns = intersect(strip_.get_active_columns(row), state.get_stored_columns(row));
-    return columns.is_empty() ? StoredCells{} : state.get_cells(columns.begin, row);
+StripPass::PrefetchRanges StripPass::list_prefetch_ranges(int loaded_row, int stored_row) const {
+  // A round that is not in place also copies and hashes the cells that are not active.
+  const auto get_used_columns = [&](int row) {
+    const Interval active_columns = strip_.get_active_columns(row);
+    return round_.is_in_place() || active_columns.is_empty() ? active_columns : strip_.window.columns;
   };
-  const StoredCells loaded = find_cells(round_.old_state, loaded_row);
-  const StoredCells stored = find_cells(round_.new_state, stored_row);
-  const Interval columns = strip_.get_active_columns(loaded_row);
-  const float* bed_m =
-      columns.is_empty() ? nullptr : &round_.input.bed_m[bed_box_.get_offset(columns.begin, loaded_row)];
-  PrefetchAddresses addresses{};
-  const void** next_address = addresses.data();
-  const auto add_arrays = [&](int row, const uint16_t* half_words, std::initializer_list<const void*> word_arrays) {
-    *next_address++ = half_words;
-    for (const void* words : word_arrays) {
-      *next_address++ = words;
-      *next_address++ = words == nullptr
-                            ? nullptr
-                            : static_cast<const uint16_t*>(words) + strip_.get_active_columns(row).get_length();
+  PrefetchRanges ranges{};
+  PrefetchRange* next_range = ranges.data();
+  const auto add_array = [&]<typename Element>(const Element* elements, Interval columns) {
+    const ptrdiff_t range_bytes = 2 * ptrdiff_t{columns.get_length()};
+    const auto* begin = reinterpret_cast<const char*>(elements);
+    for (size_t count = 0; count < sizeof(Element) / 2; ++count, begin += range_bytes) {
+      *next_range++ = {begin, begin + range_bytes};
     }
   };
-  add_arrays(stored_row, stored.discharges_y, {stored.depths, stored.discharges_x, stored.peak_depths});
+  const auto add_state = [&](const StateView& state, int row, bool has_peak_depths) {
+    if (const Interval columns = intersect(get_used_columns(row), state.get_stored_columns(row)); !columns.is_empty()) {
+      const StoredCells cells = state.get_cells(columns.begin, row);
+      add_array(cells.discharges_y, columns);
+      add_array(cells.depths, columns);
+      add_array(cells.discharges_x, columns);
+      add_array(cells.peak_depths, has_peak_depths ? columns : Interval{});
+    }
+  };
+  add_state(round_.new_state, stored_row, true);
   // The old peak depths are hashed with the rest of their row, before they are needed.
-  add_arrays(loaded_row, loaded.discharges_y,
-             {loaded.depths, loaded.discharges_x, round_.is_in_place() ? nullptr : loaded.peak_depths, bed_m});
-  return addresses;
+  add_state(round_.old_state, loaded_row, !round_.is_in_place());
+  if (const Interval columns = get_used_columns(loaded_row); !columns.is_empty()) {
+    add_array(&round_.input.bed_m[bed_box_.get_offset(columns.begin, loaded_row)], columns);
+  }
+  return ranges;
 }
 
 void StripPass::exchange_cut_rows(int step, int row) {
@@ -174,7 +179,7 @@ void StripPass::exchange_cut_rows(int step, int row) {
   }
 }
 
-[[gnu::always_inline]] inline void StripPass::advance_step(int step, int row, const void* prefetch_address) {
+[[gnu::always_inline]] inline void StripPass::advance_step(int step, int row, PrefetchRange prefetch_range) {
   // The cells on which the owned cells still depend.
   const int margin = step_count_ - step;
   const Box box{align_to_blocks(dilate(strip_.owned.columns, margin)), dilate(get_owned_rows(), margin)};
@@ -198,9 +203,11 @@ void StripPass::exchange_cut_rows(int step, int row) {
   if (step == 0 && round_.plan.whole_window && std::fmod(round_.plan.count_earlier_steps(), 1) > 0) [[unlikely]] {
     advance = kernels.resume_rows;
   }
-  advance(coefficients_[step],
-          {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns), get_indexes(columns),
-           &centre.features, step, prefetch_address == nullptr ? centre.buffer : prefetch_address});
+  if (prefetch_range.begin == prefetch_range.end) {  // The kernel's loops prefetch even then.
+    prefetch_range.begin = prefetch_range.end = reinterpret_cast<const char*>(centre.buffer);
+  }
+  advance(coefficients_[step], {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns),
+                                get_indexes(columns), &centre.features, step, prefetch_range});
   if (!remaining_losses_.empty() && !north_columns.is_empty()) {
     subtract_losses_from_depths(step, row - 1, north_columns);
   }
@@ -368,7 +375,7 @@ std::vector<Arrival> StripPass::advance_rows(RowBound begin, const std::function
       }
     }
     const int stored_row = row - step_count_ - 1;
-    const PrefetchAddresses addresses = list_prefetch_addresses(row + 1, stored_row);
+    const PrefetchRanges ranges = list_prefetch_ranges(row + 1, stored_row);
     prefetch_halos(row + 1, stored_row);
     const bool is_near_cut = uses_end_cut_ || (begin.cut != nullptr && stored_row < begin.row);
     for (int step = 0; step < step_count_; ++step) {
@@ -379,7 +386,7 @@ std::vector<Arrival> StripPass::advance_rows(RowBound begin, const std::function
         }
         exchange_cut_rows(step, centre_row);
       }
-      advance_step(step, centre_row, step < std::ssize(addresses) ? addresses[step] : nullptr);
+      advance_step(step, centre_row, step < std::ssize(ranges) ? ranges[step] : PrefetchRange{});
     }
     if (begin.cut != nullptr && stored_row == begin.row - 1) {
       begin.cut->mark_complete();

@@ -57,7 +57,7 @@ class StripPass {
 
   static constexpr unsigned kRowRingSize = 2 * kMaxStepsPerRound;
   /// Each step prefetches two bytes for each cell: of the old state, the new state or the bed.
-  using PrefetchAddresses = std::array<const void*, 16>;
+  using PrefetchRanges = std::array<PrefetchRange, 16>;
 
   Row& get_row(int row) { return rows_[static_cast<unsigned>(row) % kRowRingSize]; }
   [[nodiscard]] int get_index(int column) const { return column - first_column_; }
@@ -81,13 +81,13 @@ class StripPass {
 
   void load_row(int row, RowBuffer& buffer);
   void load_flow(int row, Interval columns, RowBuffer& buffer);
-  [[nodiscard]] PrefetchAddresses list_prefetch_addresses(int loaded_row, int stored_row) const;
+  [[nodiscard]] PrefetchRanges list_prefetch_ranges(int loaded_row, int stored_row) const;
   /// The CPU does not prefetch the short rows of the west and east halos by itself.
   void prefetch_halos(int loaded_row, int stored_row) const;
   /// Loads and saves the input of `step` if `row` is at a cut.
   void exchange_cut_rows(int step, int row);
   /// Moves `step` to `row`, which completes it in the row before.
-  void advance_step(int step, int row, const void* prefetch_address);
+  void advance_step(int step, int row, PrefetchRange prefetch_range);
   /// Returns a state that stores the changed cells with their old values.
   const StateView& copy_unchanged_cells(int row);
   void store_row(int row);
