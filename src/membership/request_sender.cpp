@@ -12,9 +12,10 @@ namespace {
 
 constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxRetryInterval = std::chrono::seconds(1);
-/// Half of a pool may leave at once. Its repeated requests would then keep a slow leader from serving any.
-constexpr Duration kLeaverRetryIntervalPerSite = std::chrono::milliseconds(50);
-constexpr Duration kMaxLeaverRetryInterval = std::chrono::seconds(8);
+/// Half of a large pool may leave at once, or report a silent voter. Its repeated requests would keep a slow leader
+/// from serving any.
+constexpr Duration kBackoffIntervalPerSite = std::chrono::milliseconds(150);
+constexpr Duration kMaxBackoffInterval = std::chrono::seconds(16);
 /// Sites are often started together with their seed, which listens a moment later.
 constexpr Duration kFirstDialInterval = std::chrono::milliseconds(15);
 /// An overdue request opens connections. In a large cluster the usual cause is overload, to which they would add.
@@ -231,11 +232,14 @@ void RequestSender::handle_retry_timeout(uint64_t previous_view_number) {
     messenger_.probe_peer(view_.leader);
   }
   mark_all_unsent();
-  const Duration leaver_interval = std::clamp<Duration>(kLeaverRetryIntervalPerSite * std::ssize(view_.sites),
-                                                        kMaxRetryInterval, kMaxLeaverRetryInterval);
-  retry_interval_ = std::min(2 * retry_interval_, announcement_.state == SiteState::kLeaving && is_large_pool(view_)
-                                                      ? leaver_interval
-                                                      : kMaxRetryInterval);
+  const bool backs_off = is_large_pool(view_) && replica_.was_admitted() &&
+                         !view_.is_voter(announcement_.process.site) &&
+                         (announcement_.state == SiteState::kLeaving ||
+                          (announcement_.state == SiteState::kActive && view_.number == previous_view_number));
+  retry_interval_ =
+      std::min(2 * retry_interval_, backs_off ? std::clamp<Duration>(kBackoffIntervalPerSite * std::ssize(view_.sites),
+                                                                     kMaxRetryInterval, kMaxBackoffInterval)
+                                              : kMaxRetryInterval);
   send_requests();
 }
 

@@ -18,6 +18,9 @@ constexpr Duration kOverloadPeriod = std::chrono::seconds(5);
 constexpr Duration kPartitionPeriod = std::chrono::seconds(10);
 constexpr uint32_t kFirstRelayTickInPartition = 2;
 constexpr size_t kRelayProbesPerTickInPartition = 8;
+/// A silent voter of a large pool is probably overloaded, and many sites search for it. So such a search tries relays
+/// only once, near its end, and each failure makes the next one last twice as long, up to this many times.
+constexpr uint32_t kMaxSearchDoublingCount = 3;
 /// A dying process may accept and reset a connection or two before its listening socket closes.
 constexpr uint32_t kMaxRedialCount = 3;
 constexpr Duration kRouteConfirmationInterval = std::chrono::seconds(1);
@@ -125,6 +128,18 @@ bool RoutingMessenger::is_partitioned() const {
   return !relayed_routes_.empty() && platform_.loop.get_time() < partition_end_time_ && !is_congested();
 }
 
+bool RoutingMessenger::is_sought_by_many(SiteId peer) const {
+  const SiteInfo* info = view_.find_site(peer);
+  return is_large_pool(view_) && (view_.is_voter(peer) || (info != nullptr && info->is_always_on && info->is_live())) &&
+         !view_.is_voter(site_);
+}
+
+uint32_t RoutingMessenger::get_last_search_tick(SiteId peer) const {
+  const auto entry = failed_search_counts_.find(peer);
+  return kLastSearchTick << (entry == failed_search_counts_.end() ? 0
+                                                                  : std::min(entry->second, kMaxSearchDoublingCount));
+}
+
 bool RoutingMessenger::is_congested() const {
   return is_large_pool(view_) && platform_.loop.get_time() < overload_end_time_;
 }
@@ -174,6 +189,7 @@ void RoutingMessenger::handle_probe_reply(const Origin& origin) {
   remember_neighbor(origin);
   const SiteId peer = origin.process.site;
   const auto search = searches_.extract(peer);
+  const bool has_search_failed = failed_search_counts_.erase(peer) > 0;
   if (origin.relay == kNoSite) {
     DirectPathUse& use = get_direct_path_use(peer);
     use.confirmation_time = platform_.loop.get_time();
@@ -181,7 +197,7 @@ void RoutingMessenger::handle_probe_reply(const Origin& origin) {
     const auto route = relayed_routes_.extract(peer);
     // A route that is replaced this soon has only overtaken a slow link.
     if (route ? is_large_pool(view_) && use.confirmation_time < route.mapped().start_time + kOverloadPeriod
-              : search && search.mapped().tick_count >= kFirstRelayTick) {
+              : has_search_failed || (search && search.mapped().tick_count >= kFirstRelayTick)) {
       overload_end_time_ = platform_.loop.get_time() + platform_.dilate_time(kOverloadPeriod);
     }
     if (route) {
@@ -200,7 +216,7 @@ void RoutingMessenger::confirm_relay(const Origin& origin) {
   route.confirmation_time = now;
   last_relay_ = origin.relay;
   // Under overload, a relay often wins the first race against a link that works.
-  if (now >= overload_end_time_ || route.relay != kNoSite) {
+  if ((now >= overload_end_time_ || route.relay != kNoSite) && !is_sought_by_many(peer)) {
     partition_end_time_ = now + kPartitionPeriod;
   }
   if (std::exchange(route.relay, origin.relay) != origin.relay) {
@@ -274,16 +290,26 @@ void RoutingMessenger::handle_disconnect(SiteId peer, DisconnectReason reason) {
 
 void RoutingMessenger::advance_searches() {
   // Voters are sought in any state: after a cold start, the view is out of date until they have found each other.
+  std::erase_if(failed_search_counts_, [this](const auto& entry) { return !is_sought_by_many(entry.first); });
   std::erase_if(searches_, [this](const auto& entry) {
-    return entry.second.tick_count == kLastSearchTick ||
-           !(view_.is_site_live(entry.first) || view_.is_voter(entry.first));
+    const auto& [peer, search] = entry;
+    if (!is_sought_by_many(peer)) {
+      return search.tick_count >= kLastSearchTick || !(view_.is_site_live(peer) || view_.is_voter(peer));
+    }
+    const bool has_failed = search.tick_count >= get_last_search_tick(peer);
+    if (has_failed) {
+      ++failed_search_counts_[peer];
+    }
+    return has_failed;
   });
   const bool is_overloaded = platform_.loop.get_time() < overload_end_time_;
   const uint32_t routine_relay_tick = is_overloaded ? kLastSearchTick + 1 - kTicksPerRelayAttempt : kFirstRelayTick;
   const uint32_t first_relay_tick = is_partitioned() ? kFirstRelayTickInPartition : routine_relay_tick;
   std::vector<SiteId> silent_peers;
   for (auto& [peer, search] : searches_) {
-    if (++search.tick_count >= std::max(first_relay_tick, search.next_relay_tick)) {
+    const uint32_t relay_tick =
+        is_sought_by_many(peer) ? get_last_search_tick(peer) + 1 - kTicksPerRelayAttempt : first_relay_tick;
+    if (++search.tick_count >= std::max(relay_tick, search.next_relay_tick)) {
       silent_peers.push_back(peer);
     }
   }

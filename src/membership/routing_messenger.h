@@ -86,6 +86,9 @@ class RoutingMessenger final : public Messenger {
   void record_direct_send(SiteId peer);
   bool is_directly_confirmed(SiteId peer) const;
   bool is_partitioned() const;
+  /// Returns whether `peer` is a voter or an always-on site of a large pool, and this site is no voter.
+  bool is_sought_by_many(SiteId peer) const;
+  uint32_t get_last_search_tick(SiteId peer) const;
   /// Returns whether the pool is large and direct replies have lately been slow. Silence then says little about a link,
   /// and a relay probably needs a new connection.
   bool is_congested() const;
@@ -113,6 +116,7 @@ class RoutingMessenger final : public Messenger {
   std::map<SiteId, RelayedRoute> relayed_routes_;
   absl::flat_hash_map<SiteId, DirectPathUse> direct_path_uses_;
   std::map<SiteId, Search> searches_;
+  std::map<SiteId, uint32_t> failed_search_counts_;  ///< Of such peers, since their last replies.
   std::vector<SiteId> neighbors_;  ///< Sites recently heard on a direct link: the most promising relays.
   SiteId last_relay_ = kNoSite;
   TimePoint overload_end_time_ = TimePoint::min();

@@ -16,8 +16,8 @@ constexpr uint32_t kMaxLeaderlessChecks = 120;
 constexpr size_t kSitesPerCheck = 2;
 /// In a large pool, a leaver probes each voter once in a check for this many sites, and only on its present path. The
 /// searches for relays of hundreds of leavers would keep the voters overloaded.
-constexpr size_t kSitesPerProbeInterval = 16;
-constexpr uint32_t kMaxProbeIntervalChecks = 16;
+constexpr size_t kSitesPerProbeInterval = 5;
+constexpr uint32_t kMaxProbeIntervalChecks = 20;
 /// Sites that were started together with the leave join within this time.
 constexpr Duration kSuccessorTimeout = std::chrono::milliseconds(2500);
 /// A successor that is paused or overloaded is awaited this long after it became suspect.
@@ -88,7 +88,7 @@ bool SiteDeparture::awaits_checkpoint_handover() const {
 
 bool SiteDeparture::lacks_quorum() const {
   size_t max_check_count = kMaxUnansweredChecks;
-  if (has_running_majority(kMaxUnansweredChecks * get_probe_interval_checks() * kQuorumCheckInterval)) {
+  if (has_running_majority((kMaxUnansweredChecks + 2 * (get_probe_interval_checks() - 1)) * kQuorumCheckInterval)) {
     max_check_count = kMaxLeaderlessChecks;
   } else if (may_voters_be_overloaded()) {
     max_check_count =
@@ -290,7 +290,7 @@ void SiteDeparture::handle_exit_timeout() {
 
 void SiteDeparture::check_quorum() {
   ++check_count_;
-  if (++unanswered_check_count_ > 1 && !std::exchange(is_read_pending_, true)) {
+  if (++unanswered_check_count_ > get_probe_interval_checks() && !std::exchange(is_read_pending_, true)) {
     sender_.synchronize_view([this] {
       is_read_pending_ = false;
       unanswered_check_count_ = 0;

@@ -91,14 +91,12 @@ void drain_with_overloaded_voters(uint64_t seed, size_t& unreleased_count) {
   unreleased_count += fixture.get_view().sites.size() - fixture.list_running_sites().size();
 }
 
-TEST(OverloadedVotersKnownBug, ReleaseEachLeaverOfADrain) {
-  // Whether one seed shows the bug changes with any change of timing.
-  size_t unreleased_count = 0;
-  for (uint64_t seed = 1; seed <= 4 && unreleased_count == 0; ++seed) {
+TEST(OverloadedVoters, ReleaseEachLeaverOfADrain) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    size_t unreleased_count = 0;
     drain_with_overloaded_voters(seed, unreleased_count);
+    EXPECT_EQ(unreleased_count, 0) << "seed " << seed;
   }
-  // An expected failure: journal/bugs/drain-to-few-servers-is-late.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreleased_count, 0), "unreleased_count");
 }
 
 TEST_P(LeaveWithoutQuorum, KnownBugRollsNothingBack) {
