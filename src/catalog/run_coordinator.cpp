@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/injected_defect.h"
+#include "membership/site_profile.h"
 #include "memory/record_key.h"
 #include "program/dataflow_checksum.h"
 
@@ -27,7 +28,7 @@ ReadyFrame make_entry_frame(const catalog::ProgramSpec& spec) {
 }
 
 ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind, const SiteFilter& filter) {
-  std::vector<ShardId> shards = list_working_shards(view, kind, filter);
+  std::vector<ShardId> shards = select_main_office_shards(view, list_working_shards(view, kind, filter));
   // The oldest shards remain.
   shards.resize(std::min(shards.size(), ElementDirectory::kMaxShardCount));
   return {platform.limits->directory_block_size, std::move(shards)};
@@ -174,10 +175,14 @@ void RunCoordinator::send_entry_frame() {
   const catalog::ProgramSpec& spec = program_.spec;
   const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
   const SiteFilter filter = host_.get_site_filter(index_);
-  const ShardId shard = choose_working_shard(get_view(), kind, services_.platform.loop.generate_random(), filter);
-  if (shard == kNoShard) {
+  // The shard that creates a collection is asked for its elements, so it should be near most sites.
+  const std::vector<ShardId> shards =
+      select_main_office_shards(get_view(), list_working_shards(get_view(), kind, filter));
+  const uint64_t random = services_.platform.loop.generate_random();
+  if (shards.empty()) {
     return;
   }
+  const ShardId shard = shards[random % shards.size()];
   const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
                          choose_directory(services_.platform, get_view(), kind, filter)};
   AttemptEnvelope envelope{get_attempt(), info, std::vector{make_entry_frame(spec)}};

@@ -62,4 +62,27 @@ Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second) {
       std::max<int>({landmark_difference_ms, first.profile.min_round_trip_ms, second.profile.min_round_trip_ms}));
 }
 
+std::vector<ShardId> select_main_office_shards(const View& view, std::vector<ShardId> shards) {
+  const auto get_primary = [&view](ShardId shard) -> const SiteInfo& {
+    return view.sites.at(view.shards.at(shard).primary.site);
+  };
+  // One site stands for all that have published the same round trips.
+  std::map<std::pair<uint16_t, uint16_t>, const SiteInfo*> centers;
+  for (const ShardId shard : shards) {
+    const SiteInfo& site = get_primary(shard);
+    centers.try_emplace({site.profile.landmark_round_trip_ms, site.profile.min_round_trip_ms}, &site);
+  }
+  std::vector<ShardId> best_shards;
+  for (const auto& [round_trips, center] : centers) {
+    std::vector<ShardId> near_shards = shards;
+    std::erase_if(near_shards, [&, center = center](ShardId shard) {
+      return estimate_round_trip(*center, get_primary(shard)) >= kMinDistantRoundTrip;
+    });
+    if (near_shards.size() > best_shards.size()) {
+      best_shards = std::move(near_shards);
+    }
+  }
+  return best_shards.empty() ? shards : best_shards;
+}
+
 }  // namespace neap

@@ -13,6 +13,9 @@ NEAP_PARAMETER(Duration, evacuation_margin, 20s, 1s, 2min);
 /// The share of the receivers' links on which an evacuation counts. The rest is for checkpoint files, for running
 /// programs, and for the error of the shards' sizes in the view.
 NEAP_PARAMETER(double, evacuation_link_share, 0.33, 0.05, 1.0);
+/// A plan starts no part on a site that is expected to leave sooner. After its evacuation margin, the part would not
+/// run for long enough to pay for two transfers.
+NEAP_PARAMETER(Duration, min_part_stay, 60s, 0s, 10min);
 /// An unannounced drain is evident once this share of the desktops has left. A lower value saves copies if all leave,
 /// and overloads the always-on sites if the others stay (journal/announced-drain.md).
 NEAP_PARAMETER(double, drain_evidence_share, 0.5, 0.1, 1.0);

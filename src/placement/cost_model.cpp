@@ -35,10 +35,13 @@ CostModel::CostModel(const Snapshot& snapshot, const Parameters& parameters)
   }
   double save_time_s = snapshot.round_trip_s;
   double sample_count = 0;
-  for (const Site& site : snapshot.sites) {
+  for (uint32_t index = 0; index < snapshot.sites.size(); ++index) {
+    const Site& site = snapshot.sites[index];
     NEAP_ASSERT(site.core_count >= 0 && site.speed > 0 && site.bytes_per_s > 0);
     total_capacity_ += site.get_capacity();
-    save_time_s += site.save_time_s > 0 ? (site.save_time_s - save_time_s) / ++sample_count : 0;
+    save_time_s += site.save_time_s > 0 && snapshot.get_distance_s(index) == 0
+                       ? (site.save_time_s - save_time_s) / ++sample_count
+                       : 0;
   }
   token_latency_s_ = parameters.token_delay_factor * (save_time_s + snapshot.round_trip_s / 2);
   waste_weight_ = std::lerp(kMinWasteWeight, 1.0, std::min(2 * snapshot.contention, 1.0));
@@ -111,10 +114,13 @@ double CostModel::compute_finish_time_s(uint32_t site_index, const Part& part, s
   }
   // The more work a site has, the more of it overlaps the wait for tokens, above all that of anchors with no cut edge.
   const double border_share = part.anchor_count > 1 ? std::min(2 * part.cut_edge_count / part.anchor_count, 1.0) : 1;
-  const double wait_s = weight * (frame_time_s + token_latency_s_);
+  // A distant site's tokens cross that distance, and may have to wait for a backup beyond it.
+  const double latency_s =
+      token_latency_s_ + parameters_.token_delay_factor * 1.5 * snapshot_.get_distance_s(site_index);
+  const double wait_s = weight * (frame_time_s + latency_s);
   const double spanning_time_s = std::max(
       std::hypot(parameters_.spanning_interference * site.spanning_load_s + part_load_s, border_share * wait_s),
-      weight * (frame_time_s + token_latency_s_ / 2));
+      weight * (frame_time_s + latency_s / 2));
   return std::max({site.load_s + part_load_s, compute_slack(part_count) * spanning_time_s,
                    weight * part.cut_bytes / site.bytes_per_s});
 }
@@ -214,7 +220,8 @@ double CostModel::compute_stall_s(std::span<const double> byte_counts) const {
   for (size_t index = 0; index < byte_counts.size(); ++index) {
     if (const Site& site = snapshot_.sites[index]; byte_counts[index] > 0) {
       const double time_s = byte_counts[index] / site.bytes_per_s;
-      longest_s = std::max(longest_s, site.transfer_backlog_s + time_s);
+      longest_s = std::max(
+          longest_s, site.transfer_backlog_s + time_s + kTransferRoundTripCount * snapshot_.get_distance_s(index));
       total_s += time_s;
       ++site_count;
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
 
 #include "placement/partitioner.h"
 #include "placement/refinement.h"
@@ -153,6 +154,11 @@ class Planner {
     }
     std::vector<size_t> counts{max_count, std::min(old_part_count_ + 1, max_count),
                                std::clamp<size_t>(old_part_count_ - 1, 1, max_count)};
+    if (const size_t near_count =
+            std::ranges::count(usable_sites_, 0, std::bind_front(&Snapshot::get_distance_s, &snapshot_));
+        near_count > 0 && near_count < max_count) {
+      counts.push_back(near_count);
+    }
     for (size_t count = 1; count < max_count; count += 1 + count / 3) {
       counts.push_back(count);
     }

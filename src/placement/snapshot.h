@@ -58,8 +58,13 @@ struct Snapshot {
   double contention = 0;         ///< The fraction of the sites' work that belongs to other collections.
   double crash_rate = 0;         ///< Of one site, for each second.
   double round_trip_s = 0;
+  /// For each site, its round trip to the office in which the collection should run, or 0 if it is there. Empty if all
+  /// are.
+  std::vector<double> distances_s;
   /// Parts that did not answer, and may hold back the collection whatever the plan is.
   uint32_t missing_part_count = 0;
+
+  double get_distance_s(uint32_t site) const { return distances_s.empty() ? 0 : distances_s[site]; }
 };
 
 /// For each anchor of a snapshot, the index of its site.

@@ -19,6 +19,7 @@ class PlanBuilder {
               const placement::Parameters& parameters);
 
   placement::Snapshot& get_snapshot() { return snapshot_; }
+  std::span<const Participant> get_participants() const { return participants_; }
   /// Returns an order for each participant.
   std::vector<TransferOrder> make_orders(const placement::Plan& plan) const;
 

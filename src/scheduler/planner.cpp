@@ -1,5 +1,7 @@
 #include "scheduler/planner.h"
 
+#include "membership/site_profile.h"
+#include "parameters/churn.h"
 #include "parameters/scheduler.h"
 
 namespace neap {
@@ -12,6 +14,40 @@ constexpr double kMaxToleratedLoadRatio = 6;
 constexpr int kReplyTimeoutRoundTripCount = 4;
 constexpr size_t kFurtherCandidateCount = 2;
 constexpr size_t kMinRegionAnchorCount = 128;
+
+/// Sets the distances from the office with the most capacity. One that already has several parts counts twice, so that
+/// a collection does not move between equal offices. The first participant is the planning site.
+void add_distances(const View& view, std::span<const Participant> participants, placement::Snapshot& snapshot) {
+  std::vector<const SiteInfo*> sites;
+  for (const Participant& participant : participants) {
+    sites.push_back(view.find_site(participant.id));
+  }
+  const auto get_distance_s = [&sites](size_t first, size_t second) {
+    const bool is_known = first != second && sites[first] != nullptr && sites[second] != nullptr;
+    const Duration round_trip = is_known ? estimate_round_trip(*sites[first], *sites[second]) : Duration();
+    return round_trip >= kMinDistantRoundTrip ? convert_to_seconds(round_trip) : 0;
+  };
+  const auto indexes = std::views::iota(size_t{0}, sites.size());
+  if (std::ranges::all_of(indexes, [&](size_t index) { return get_distance_s(0, index) == 0; })) {
+    return;
+  }
+  const size_t center = std::ranges::max(indexes, {}, [&](size_t candidate) {
+    double capacity = 0;
+    int part_count = 0;
+    for (const size_t index : indexes) {
+      if (get_distance_s(candidate, index) == 0) {
+        capacity += snapshot.sites[index].get_capacity();
+        part_count += participants[index].part.anchors.empty() ? 0 : 1;
+      }
+    }
+    return capacity * (part_count > 1 ? 2 : 1);
+  });
+  for (const size_t index : indexes) {
+    snapshot.distances_s.push_back(get_distance_s(center, index));
+  }
+  // The planner's own samples include its distance.
+  snapshot.round_trip_s = std::max(snapshot.round_trip_s - snapshot.distances_s.front(), 0.0);
+}
 
 }  // namespace
 
@@ -150,7 +186,9 @@ void Planner::ask_candidate(SiteId site) {
   const size_t max_count = std::min(static_cast<size_t>(parameters_.max_plan_site_count / platform_.time_dilation),
                                     std::max(session_.anchor_count, parameters::plan_candidate_count));
   if (session_.asked_sites.size() - session_.asked_peer_count <= max_count &&
-      is_working_site(membership_.get_view(), site, session_.filter)) {
+      is_working_site(membership_.get_view(), site, session_.filter) &&
+      estimate_remaining_stay(membership_.get_view(), site, platform_.loop.get_unix_time_ms()) >=
+          parameters::min_part_stay) {
     send_request(site);
   }
 }
@@ -196,6 +234,7 @@ void Planner::handle_reply(SiteId sender, SnapshotReply reply) {
 placement::Plan Planner::make_plan(PlanBuilder& builder) const {
   placement::Snapshot& snapshot = builder.get_snapshot();
   snapshot.round_trip_s = convert_to_seconds(round_trip_);
+  add_distances(membership_.get_view(), builder.get_participants(), snapshot);
   snapshot.crash_rate = session_.crash_rate;
   // The measured work is dilated, so the CPU costs must be too. The sites on the same cores contend like collections.
   placement::Parameters parameters = parameters_;
