@@ -42,6 +42,7 @@ The request goes through the leader, which orders it with all other changes, and
 
 ## What remains
 
-- A disk that stalls for 5 s again and again makes its site withdraw and return each time. There is no backoff, since a healthy site that stays suspect weakens the pool.
-- A leaving site does not withdraw. A shard whose other replica is already down keeps its stalled site active, with all its other shards.
+- A disk that stalls again and again made its site withdraw and return each time. It now stays suspect for 15 s to two minutes after a repeated stall, unless a shard or a small pool needs it. The delay
+  applies only to a site that has withdrawn: in the disk monitor, it would outlast a stall that all sites share, and make them withdraw then.
+- A leaving site now withdraws too, once the view shows its leave. A shard whose other replica is already down keeps its stalled site active, with all its other shards.
 - A slow link or daemon does not cause a failover.

@@ -20,7 +20,6 @@ other sites' checkpoint parts for 15 to 20 s, which that allowance does not coun
 
 **Since then,** files follow their shards to the new replicas, and the test takes 293 s ([measurements](../transfer-scheduler.md)).
 
-**Status.** Open.
+**Status.** Fixed for scheduled leaves and for overloaded voters: see [the announced drain](../announced-drain.md). Open if all desktops leave at once, unannounced.
 
-**Test.** `CongestedDrain.EndsInTimeIfTheShardsNeedHalfOfThat` is expected to fail. So is `OverloadedVoters.ReleaseEachLeaverOfADrain`, in which
-the voters lack CPU time, and the leavers give up after two minutes.
+**Test.** `CongestedDrain.EndsInTimeIfTheShardsNeedHalfOfThat` is expected to fail.

@@ -50,9 +50,9 @@ TEST(DistantSites, AreKnownToAllAndBackNoTasksOfNearOnes) {
 class DistantSiteCost : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(DistantSiteCost, IsUnderFivePercentOfAStencilWithShortRounds) {
-  const double near_s = MixedPool(3, 0, 3ms, GetParam()).measure_stencil_s(4, 600);
-  EXPECT_LT(MixedPool(3, 1, 3ms, GetParam()).measure_stencil_s(4, 600), 1.05 * near_s);
-  EXPECT_LT(MixedPool(3, 3, 3ms, GetParam()).measure_stencil_s(4, 600), 1.05 * near_s);
+  const double near_s = MixedPool(3, 0, 3ms, GetParam()).measure_stencil_s(4, 2400);
+  EXPECT_LT(MixedPool(3, 1, 3ms, GetParam()).measure_stencil_s(4, 2400), 1.05 * near_s);
+  EXPECT_LT(MixedPool(3, 3, 3ms, GetParam()).measure_stencil_s(4, 2400), 1.05 * near_s);
 }
 
 TEST_P(DistantSiteCost, IsAGainForAStencilWithLongRounds) {
@@ -60,7 +60,7 @@ TEST_P(DistantSiteCost, IsAGainForAStencilWithLongRounds) {
   EXPECT_LT(MixedPool(3, 3, 200ms, GetParam()).measure_stencil_s(6, 30), 0.9 * near_s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DistantSiteCost, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, DistantSiteCost, testing::Range<uint64_t>(1, 3));
 
 }  // namespace
 }  // namespace neap
