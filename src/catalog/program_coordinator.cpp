@@ -88,7 +88,8 @@ catalog::ProgramStatus ProgramCoordinator::get_status() const {
           .shard_count = counts.shard_count,
           .checkpoint = AppendedField(checkpointer_.get_status()),
           .verification = AppendedField(catalog::VerificationStatus{
-              counts.verification_run_count, phase == ProgramPhase::kSucceeded && record_.is_confirmed})};
+              counts.verification_run_count, phase == ProgramPhase::kSucceeded && record_.is_confirmed}),
+          .is_suspended = AppendedField(suspender_.is_suspended())};
 }
 
 ProgramCounts ProgramCoordinator::compute_counts(bool omits_unfinished_runs) const {

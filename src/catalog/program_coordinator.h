@@ -16,6 +16,7 @@
 #include "catalog/checkpoints/program_checkpointer.h"
 #include "catalog/event_history.h"
 #include "catalog/program_queue.h"
+#include "catalog/program_suspender.h"
 #include "catalog/responder.h"
 #include "catalog/run_verifier.h"
 
@@ -103,7 +104,7 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   void close_program(Outcome outcome, bool is_confirmed) override;
   bool is_queued() const override { return queue_entry_ && queue_entry_->is_queued(); }
   bool holds_slot() const override;
-  bool may_start() const override { return true; }
+  bool may_start() const override { return !suspender_.is_suspended(); }
   void start_runs() override;
   /// No run starts an attempt until the queue admits the program.
   void enqueue_program();
@@ -131,6 +132,9 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   std::optional<RunVerifier> verifier_;
   std::list<PendingRequest> pending_requests_;
   std::optional<ProgramQueue::Entry> queue_entry_;  ///< In kRunning.
+  ProgramSuspender suspender_{
+      context_.get_checkpoint_services(), static_cast<RunHost&>(*this), record_, checkpointer_, runs_,
+      [this] { enqueue_program(); }};
 };
 
 }  // namespace neap

@@ -88,7 +88,7 @@ catalog::Explanation ProgramCoordinator::make_explanation(const PendingRequest& 
     waits.push_back(run.describe_wait());
   }
   if (is_queued()) {
-    waits.insert(waits.begin() + 1, queue_entry_->describe_wait());
+    waits.insert(waits.begin() + 1, {suspender_.describe_wait(), queue_entry_->describe_wait()});
   }
   if (verifier_ && record_.state == ProgramState::kRunning) {
     waits.push_back(verifier_->describe_wait());

@@ -112,6 +112,16 @@ void RunCoordinator::restart_attempt(const std::string& reason, ResumePoint resu
     host_.record_restart(
         fmt::format("{}; it rolls back to its checkpoint of {} tasks", reason, checkpoint->totals.task_count));
   }
+  replace_attempt(is_rollback, role);
+}
+
+void RunCoordinator::suspend_attempt() {
+  NEAP_ASSERT(host_.is_queued() && may_suspend_attempt() && checkpointer_.get_state().checkpoint);
+  replace_attempt(true, std::nullopt);
+}
+
+void RunCoordinator::replace_attempt(bool is_rollback, std::optional<RunRole> role) {
+  const std::optional<Checkpoint>& checkpoint = checkpointer_.get_state().checkpoint;
   end_attempt();
   record_.state = RunState::kWaiting;
   record_.role = role.value_or(record_.role);

@@ -65,6 +65,9 @@ class RunCoordinator final : private CheckpointHost {
 
   /// `role` is that of the next attempt, if it changes.
   void restart_attempt(const std::string& reason, ResumePoint resume_point, std::optional<RunRole> role = {});
+  bool may_suspend_attempt() const { return is_attempt_open() && checkpointer_.is_attempt_running(); }
+  /// Returns to the checkpoint, and counts no rollback. The host is queued, so no attempt starts.
+  void suspend_attempt();
   /// Restarts a run with active backups from its entry frame, as the output run of a pair.
   void abandon_active_backups(const std::string& reason);
   /// Gives the run `role` before its first attempt.
@@ -101,6 +104,8 @@ class RunCoordinator final : private CheckpointHost {
   /// Asserts the invariants of the state, and saves the record.
   void save_record();
   void start_attempt();
+  /// Ends the attempt, and starts the next from the checkpoint if `is_rollback`, or else from the entry frame.
+  void replace_attempt(bool is_rollback, std::optional<RunRole> role);
   void send_entry_frame();
   /// Releases the participants and forgets the soft state of the attempt.
   void end_attempt();

@@ -2,7 +2,10 @@
 
 #include "base/assert.h"
 #include "checkpoint/intervals.h"
+#include "membership/memory_budget.h"
+#include "membership/site_profile.h"
 #include "parameters/checkpoints.h"
+#include "parameters/churn.h"
 
 namespace neap::checkpoint {
 namespace {
@@ -17,6 +20,19 @@ constexpr uint64_t kMaxUnpacedBytes = uint64_t{1} << 20U;
 constexpr size_t kMinCopyCount = 2;
 /// If so many sites refuse an extra copy, the cause is probably here.
 constexpr size_t kMaxExtraCopyAttemptCount = 8;
+
+/// Adds the sites that do not stay to `excluded_sites`, unless that leaves none.
+void exclude_leavers(const View& view, int64_t now_unix_ms, std::set<SiteId>& excluded_sites) {
+  std::set<SiteId> sites = excluded_sites;
+  for (const auto& [site, info] : view.sites) {
+    if (estimate_remaining_stay(view, site, now_unix_ms) < parameters::drain_horizon) {
+      sites.insert(site);
+    }
+  }
+  if (!std::ranges::all_of(view.sites, [&sites](const auto& entry) { return sites.contains(entry.first); })) {
+    excluded_sites = std::move(sites);
+  }
+}
 
 }  // namespace
 
@@ -83,10 +99,15 @@ void ObjectUpload::drop_holder(SiteId site) {
 
 bool ObjectUpload::add_holder(const std::vector<SiteId>& other_holders) {
   const int64_t now_unix_ms = get_platform().loop.get_unix_time_ms();
+  std::set<SiteId> excluded_sites = asked_sites_;
+  if (other_holders.size() + 1 == StoredObject::kCopyCount &&
+      compute_memory_budget(get_view(), get_program(), now_unix_ms).needs_suspension()) {
+    exclude_leavers(get_view(), now_unix_ms, excluded_sites);  // The program is suspended once a staying site has it.
+  }
   const SiteId site = policy_.extra_copy
                           ? select_extra_holder(get_view(), *policy_.extra_copy, asked_sites_, now_unix_ms)
                           : select_holder(get_view(), request_.replica_range.shard, get_local_site(), other_holders,
-                                          asked_sites_, policy_.previous_holders, now_unix_ms);
+                                          excluded_sites, policy_.previous_holders, now_unix_ms);
   if (site == kNoSite || (policy_.extra_copy && asked_sites_.size() >= kMaxExtraCopyAttemptCount)) {
     return false;
   }

@@ -175,6 +175,9 @@ std::string explain_stall(const OpenProgram& open, const ProgramProgress* predec
   if (!status.has_quorum) {
     return "the voters have no quorum";
   }
+  if (program.is_suspended) {
+    return "suspended at a checkpoint until the sites have enough memory for it";
+  }
   if (count_cores(status) == 0) {
     return "the pool has 0 cores";
   }

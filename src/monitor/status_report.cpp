@@ -167,6 +167,7 @@ Json describe_program(const ProgramInfo& program) {
           {"rollback_count", program.rollback_count},
           {"verification_run_count", program.verification_run_count},
           {"is_verified", program.is_verified},
+          {"is_suspended", program.is_suspended},
           {"deadline_unix_ms", program.deadline_unix_ms},
           {"submit_unix_ms", program.submit_unix_ms},
           {"end_unix_ms", program.end_unix_ms},

@@ -65,6 +65,7 @@ void CheckpointRound::handle_report(ShardId sender, const PartReport& report) {
   if (awaited_epochs_.erase(sender) > 0) {
     has_failed_ |= !report.part;
     parts_[sender] = report.part.value_or(StoredObject());
+    part_bytes_ += *report.byte_count;
   }
 }
 

@@ -49,6 +49,7 @@ class CheckpointRound {
   // The results, once is_finished().
   const AttemptTotals& get_totals() const { return counts_.totals; }
   const std::map<ShardId, StoredObject>& get_parts() const { return parts_; }
+  uint64_t get_part_bytes() const { return part_bytes_; }
   /// A shard with no inputs has an empty value. An unavailable one is missing.
   const std::map<ShardId, std::optional<StoredObject>>& get_inputs() const { return inputs_; }
   /// Returns the shards that had no state at the cut, and to which no report has named a later message.
@@ -70,6 +71,7 @@ class CheckpointRound {
   std::set<ShardId> receivers_;
   std::map<ShardId, StoredObject> parts_;
   std::map<ShardId, std::optional<StoredObject>> inputs_;
+  uint64_t part_bytes_ = 0;
   size_t participant_count_ = 0;
   bool is_cut_complete_ = false;
   bool has_cut_ = true;

@@ -22,6 +22,8 @@ class CheckpointSchedule {
   /// cost then, unless the two together would exceed the loss bound.
   Duration compute_max_wait(TimePoint absence_time) const;
 
+  /// Makes a checkpoint due now, if the run has progressed.
+  void request_checkpoint() { latest_due_time_ = services_.get_time(); }
   void record_attempt_start() { set_origin(services_.get_time()); }
   /// Shortens the interval to fit several times into an attempt of the same length, so that progress survives machines
   /// that crash again and again.

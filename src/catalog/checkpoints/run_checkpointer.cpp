@@ -77,7 +77,8 @@ void RunCheckpointer::begin_round(CheckpointRound& round) {
 
 void RunCheckpointer::record_empty_shards(const CheckpointRound& round) { empty_shards_ = round.list_empty_shards(); }
 
-void RunCheckpointer::apply_round(const CheckpointRound& round, RunCheckpointState& state) const {
+void RunCheckpointer::apply_round(const CheckpointRound& round, RunCheckpointState& state) {
+  checkpoint_bytes_ = round.get_part_bytes();
   const TimePoint cut_time = round.get_start_time();
   state.checkpoint = {round.get_cut().number, schedule_.get_elapsed_time(cut_time).count(), round.get_totals(),
                       round.get_parts()};

@@ -38,6 +38,8 @@ class RunCheckpointer {
   const RunCheckpointState& get_state() const { return state_; }
   uint64_t get_relocation_count() const { return program_state_.relocation_count; }
   bool is_relocation_due() const { return program_state_.is_relocation_due; }
+  /// Returns the size of the last checkpoint, or 0 if this primary of the catalog shard has taken none.
+  uint64_t get_checkpoint_bytes() const { return checkpoint_bytes_; }
   /// Returns what a rollback waits for, or an empty string.
   std::string describe_rollback() const;
   std::set<ShardId> list_empty_shards() const {
@@ -77,7 +79,7 @@ class RunCheckpointer {
   void begin_round(CheckpointRound& round);
   void record_empty_shards(const CheckpointRound& round);
   /// Makes the finished `round` the checkpoint of `state`, which is this run's or a copy of it.
-  void apply_round(const CheckpointRound& round, RunCheckpointState& state) const;
+  void apply_round(const CheckpointRound& round, RunCheckpointState& state);
 
  private:
   /// Returns the shards whose absence stalls the run.
@@ -101,6 +103,7 @@ class RunCheckpointer {
   std::set<ShardId> loading_shards_;
   std::map<ShardId, TimePoint> absence_times_;
   std::optional<TimePoint> holder_absence_time_;
+  uint64_t checkpoint_bytes_ = 0;
   uint64_t last_task_count_ = 0;
   TimePoint progress_time_ = services_.get_time();
 };

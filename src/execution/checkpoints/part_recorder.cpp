@@ -184,6 +184,7 @@ void PartRecorder::start_upload() {
   part.info = link_.get_info();
   part.site_filter = link_.get_site_filter();
   const Message contents = encode(part);
+  capture_->part_bytes = contents.get_byte_count();
   capture_->upload = store_->store_object(link_.get_id().program, contents, {link_.get_last_cut().number},
                                           {link_.get_shard().get_id(), key_prefix_ + kBodyKeyByte},
                                           {[this] { return urgency_timer_.is_pending(); }},
@@ -197,8 +198,9 @@ void PartRecorder::start_upload() {
 }
 
 void PartRecorder::end_capture(std::optional<StoredObject> object) {
+  const AppendedField part_bytes(capture_->part_bytes);
   if (std::exchange(capture_, nullptr)->is_requested) {
-    link_.send_to_catalog(PartReport{link_.get_id(), link_.get_last_cut().number, std::move(object)});
+    link_.send_to_catalog(PartReport{link_.get_id(), link_.get_last_cut().number, std::move(object), part_bytes});
   }
   report_timer_.cancel();
   expiry_timer_.cancel();

@@ -49,6 +49,7 @@ class PartRecorder {
     CheckpointPart part;
     uint64_t message_count = 0;
     uint64_t message_bytes = 0;
+    uint64_t part_bytes = 0;
     std::set<ShardId> marked_senders;
     bool is_requested = false;
     bool is_complete = false;
