@@ -180,10 +180,10 @@ bool WorkShard::is_replaying() const {
 }
 
 bool WorkShard::is_delaying_move() const {
-  // The next primary would repeat a replay from its start.
+  // The next primary would repeat a replay from its start, or stall the shard until it has caught up.
   return is_awaiting_receipts_ ||
          (dispatcher_.is_evacuating() && !std::ranges::all_of(std::views::keys(attempts_), has_active_backup)) ||
-         (is_replaying() && dispatcher_.get_worker_count() > 0) ||
+         ((is_replaying() || lag_throttle_.is_catching_up()) && dispatcher_.get_worker_count() > 0) ||
          std::ranges::any_of(std::views::values(attempts_), &ShardAttempt::is_storing_urgent_part) ||
          (policy_.lineage_mode == LineageLog::Mode::kMoving &&
           std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_flush(); }));

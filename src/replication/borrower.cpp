@@ -45,20 +45,23 @@ bool Borrower::is_suitable(const ProcessId& lender) const {
   const SiteInfo* remote = view.find_site(lender.site);
   return local != nullptr && backup != nullptr && remote != nullptr && remote != local && remote->process == lender &&
          may_send_bodies(view, *remote) && (remote->zone != local->zone || backup->zone == local->zone) &&
-         (remote->get_host() != local->get_host() || backup->get_host() == local->get_host()) && is_enabled_ &&
+         (remote->get_host() != local->get_host() || backup->get_host() == local->get_host()) &&
          !platform_.trade_offs.replicates_received_bodies;
 }
 
-void Borrower::set_enabled(bool is_enabled) {
-  if (std::exchange(is_enabled_, is_enabled) && !is_enabled) {
-    offers_.clear();
-    update_timer_.start({}, [this] { update_lenders(); });
+void Borrower::set_keeps_loans(bool keeps_loans) {
+  if (std::exchange(keeps_loans_, keeps_loans) && !keeps_loans) {
+    schedule_update();
   }
+}
+
+void Borrower::schedule_update() {
+  update_timer_.start({}, [this] { update_lenders(); });
 }
 
 bool Borrower::may_keep_loans(const ProcessId& lender) const {
   const SiteInfo* remote = context_.get_view().find_site(lender.site);
-  return remote != nullptr && remote->state == SiteState::kActive && is_suitable(lender);
+  return keeps_loans_ && remote != nullptr && remote->state == SiteState::kActive && is_suitable(lender);
 }
 
 bool Borrower::accepts_offers(const ProcessId& lender) const {
@@ -85,10 +88,14 @@ void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& seg
   uint64_t byte_count = 0;
   for (const Message& packet : segment.segment.entries) {
     for (const Buffer& body : packet.attachments) {
-      if (body.size() >= min_body_bytes) {
+      if (body.size() < min_body_bytes) {
+        continue;
+      }
+      const LoanId loan{sender, next_index++};
+      if (keeps_loans_ || body.size() >= platform_.limits->min_staged_packet_bytes) {
         byte_count += body.size();
         if (is_accepted) {
-          offers_[make_address(body)] = {{sender, next_index++}, body};
+          offers_[make_address(body)] = {loan, body};
         }
       }
     }
@@ -145,6 +152,9 @@ std::vector<Change> Borrower::insert_placeholders(std::span<Change> changes) {
       change = make_placeholder(change.mutation.key, change.version, offer->second.loan);
       platform_.reach_fault_point("replication.value_borrowed");
     }
+  }
+  if (!keeps_loans_ && !borrowed_changes.empty()) {
+    schedule_update();
   }
   return borrowed_changes;
 }

@@ -41,8 +41,8 @@ class Borrower {
   /// Takes steps 1, 5 and 6 if they are due. Call it after each view.
   void update_lenders();
 
-  /// While it is disabled, the shard accepts no offer, and replicates the values that it has borrowed.
-  void set_enabled(bool is_enabled);
+  /// If `keeps_loans` is false, the shard borrows only bodies that would delay a batch, and replicates them at once.
+  void set_keeps_loans(bool keeps_loans);
 
   /// Returns whether the next batch would hold a placeholder for `body`.
   bool is_offered(const Buffer& body) const { return offers_.contains(make_address(body)); }
@@ -79,6 +79,7 @@ class Borrower {
   bool is_idle(const Sender& sender) const;
   void retire_lender(const ProcessId& lender);
   void propose_lenders();
+  void schedule_update();
   void stage_due_values();
   void advance_loan_age();
 
@@ -103,7 +104,7 @@ class Borrower {
   uint64_t recent_generation_ = 0;
   std::optional<uint64_t> expired_generation_;
   Timer age_timer_{platform_.loop};
-  bool is_enabled_ = true;
+  bool keeps_loans_ = true;
   Timer update_timer_{platform_.loop};
 };
 

@@ -110,7 +110,7 @@ void Primary::cut_batch() {
     const bool is_derived = !mutation.value.attachments.empty() && state_machine_->is_value_derived(mutation.key);
     changes.push_back({std::move(mutation), next_version_++, is_derived ? ValueState::kDerived : ValueState::kPresent});
   }
-  borrower_.set_enabled(state_machine_->may_borrow_bodies());
+  borrower_.set_keeps_loans(state_machine_->may_borrow_bodies());
   const std::vector<Change> borrowed_changes = borrower_.insert_placeholders(changes);
   if (!inbox_.has_waiting_packets()) {
     borrower_.discard_offers();
@@ -166,11 +166,11 @@ void Primary::advance_pipeline() {
   if (store_.get_synced_count() >= initial_write_count_) {
     if (!is_stopped()) {
       followers_.advance_candidate(saved_batch_);
+      if (const auto reports = followers_.take_reports()) {
+        state_machine_->handle_confirmations(*reports);
+      }
     }
     advance_swap();
-  }
-  if (const auto reports = is_stopped() ? std::nullopt : followers_.take_reports()) {
-    state_machine_->handle_confirmations(*reports);
   }
   stagings_.schedule_advance();
   update_scheduler();

@@ -1,6 +1,7 @@
 #include "scheduler/balancer.h"
 
 #include "parameters/scheduler.h"
+#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -227,7 +228,9 @@ void Balancer::handle_message(SiteId sender, const SnapshotRequest& request) {
 
 void Balancer::add_merge(TransferOrder& order) {
   const std::vector<FrameRunner*> runners = parts_.list_runners(order.collection.attempt);
-  if (runners.size() < 2 || order.collection.key == kIndependentAnchors || dispatcher_.get_worker_count() == 0) {
+  // After a failover, an active backup is busy copying both shards, and a merge would stall behind that.
+  if (runners.size() < 2 || order.collection.key == kIndependentAnchors || dispatcher_.get_worker_count() == 0 ||
+      has_active_backup(order.collection.attempt)) {
     return;
   }
   absl::flat_hash_set<ItemId> leaving_anchors;

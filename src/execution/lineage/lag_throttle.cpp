@@ -15,6 +15,14 @@ void LagThrottle::set_repairing(bool is_repairing) {
   }
 }
 
+bool LagThrottle::is_catching_up() const {
+  Duration lag{};
+  for (const ConfirmationWindow* window : windows_) {
+    lag += window->compute_max_lag(worker_count_);
+  }
+  return !is_repairing_ && lag > parameters::max_backup_lag;
+}
+
 bool LagThrottle::is_throttled() {
   Duration min_lag{};
   Duration max_lag{};

@@ -23,6 +23,8 @@ class LagThrottle {
   void set_repairing(bool is_repairing);
   /// Also lowers the limit after a repair, gradually.
   bool is_throttled();
+  /// Returns whether a follower is repeating tasks, and has more of them left than a failover should replay.
+  bool is_catching_up() const;
 
  private:
   const EventLoop& loop_;
