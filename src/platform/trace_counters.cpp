@@ -54,6 +54,7 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "confirmed_bytes",
     "repeated_task_count",
     "repeated_time_ns",
+    "returned_loan_bytes",
 });
 
 }  // namespace

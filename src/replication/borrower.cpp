@@ -81,8 +81,9 @@ void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& seg
   }
   const std::optional<LoanOffer>& offer = segment.loan_offer;
   const auto queried = queried_indexes_.find(sender);
-  const bool is_accepted = offer && offer->epoch == config.epoch && accepts_offers(sender) &&
-                           (queried == queried_indexes_.end() || offer->first_index >= queried->second);
+  const bool is_valid = offer && offer->epoch == config.epoch &&
+                        (queried == queried_indexes_.end() || offer->first_index >= queried->second);
+  const bool is_accepted = is_valid && accepts_offers(sender);
   const size_t min_body_bytes = offer ? offer->min_body_bytes : platform_.limits->min_body_bytes;
   uint64_t next_index = offer ? offer->first_index : 0;
   uint64_t byte_count = 0;
@@ -92,7 +93,9 @@ void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& seg
         continue;
       }
       const LoanId loan{sender, next_index++};
-      if (keeps_loans_ || body.size() >= platform_.limits->min_staged_packet_bytes) {
+      if (is_valid && !keeps_loans_ && sender == config.backup) {
+        offers_[make_address(body)] = {loan, body, /*is_returnable=*/true};
+      } else if (keeps_loans_ || body.size() >= platform_.limits->min_staged_packet_bytes) {
         byte_count += body.size();
         if (is_accepted) {
           offers_[make_address(body)] = {loan, body};
@@ -146,7 +149,7 @@ std::vector<Change> Borrower::insert_placeholders(std::span<Change> changes) {
   for (Change& change : offers_.empty() ? std::span<Change>() : changes) {
     const Buffer* body = find_sole_body(change.mutation.value);
     if (const auto offer = body != nullptr ? offers_.find(make_address(*body)) : offers_.end();
-        offer != offers_.end()) {
+        offer != offers_.end() && !offer->second.is_returnable) {
       platform_.trace.add_count("borrowed_bytes", body->size());
       borrowed_changes.push_back(change);
       change = make_placeholder(change.mutation.key, change.version, offer->second.loan);
@@ -157,6 +160,16 @@ std::vector<Change> Borrower::insert_placeholders(std::span<Change> changes) {
     schedule_update();
   }
   return borrowed_changes;
+}
+
+LoansByAddress Borrower::list_returnable_loans() const {
+  LoansByAddress loans;
+  for (const auto& [address, offer] : offers_) {
+    if (offer.is_returnable) {
+      loans[address] = offer.loan;
+    }
+  }
+  return loans;
 }
 
 void Borrower::update_lenders() {
@@ -172,7 +185,9 @@ void Borrower::update_lenders() {
   std::erase_if(senders_, [&](const auto& entry) {
     return !lenders.contains(entry.first) && (entry.second.status == Status::kRetired || is_idle(entry.second));
   });
-  absl::erase_if(offers_, [this](const auto& entry) { return !accepts_offers(entry.second.loan.lender); });
+  absl::erase_if(offers_, [this](const auto& entry) {
+    return !entry.second.is_returnable && !accepts_offers(entry.second.loan.lender);
+  });
   propose_lenders();
   stage_due_values();
   if (!senders_.empty() && !age_timer_.is_pending()) {

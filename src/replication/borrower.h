@@ -14,6 +14,10 @@
 //      A leaving site still lends while it runs a shard, so that its items are used before they reach the backup.
 //   6. A lender with no loans is removed from the view, again after a saved batch.
 //
+// An active backup needs each body at once, so its shard borrows only those that would delay a batch, and takes step 5
+// right away. A body that the backup's own site has sent is *returned*: the batch names the loan, and the backup takes
+// the value from its LoanTable. It is an ordinary record from then on, so that site need not be listed.
+//
 // Invariants: the lender of each placeholder in a saved batch is listed, so the view shows its crash as
 // under-replication and delays its leave. No primary accepts a released loan, since an offer is void in a later epoch
 // and after a query that covers it.
@@ -50,6 +54,8 @@ class Borrower {
   void collect_changes(std::vector<Mutation>& mutations);
   /// Turns each change whose value is an offered body into a placeholder, and returns those changes as they were.
   std::vector<Change> insert_placeholders(std::span<Change> changes);
+  /// Returns the offers that the next batch may return to the backup.
+  LoansByAddress list_returnable_loans() const;
   /// To be called when all received packets have been delivered and their effects collected.
   void discard_offers() { offers_.clear(); }
 
@@ -68,6 +74,7 @@ class Borrower {
   struct Offer {
     LoanId loan;
     Buffer body;  ///< Keeps the address from being reused.
+    bool is_returnable = false;
   };
 
   static Address make_address(const Buffer& body) { return {body.data(), body.size()}; }

@@ -78,11 +78,12 @@ std::optional<ProcessId> Followers::select_candidate() const {
   return std::nullopt;
 }
 
-uint64_t Followers::send_batch(std::span<const Change> changes, const LogPosition& position) {
+uint64_t Followers::send_batch(std::span<const Change> changes, const LogPosition& position,
+                               const LoansByAddress& returnable_loans) {
   ++last_batch_;
   for (LogSender* stream : get_streams()) {
     if (stream != nullptr) {
-      stream->send_batch(last_batch_, changes, position);
+      stream->send_batch(last_batch_, changes, position, returnable_loans);
     }
   }
   return last_batch_;

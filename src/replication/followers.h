@@ -27,7 +27,8 @@ class Followers {
   void update_streams();
 
   /// Sends a batch to all followers and returns its number. Numbers start at 1.
-  uint64_t send_batch(std::span<const Change> changes, const LogPosition& position);
+  uint64_t send_batch(std::span<const Change> changes, const LogPosition& position,
+                      const LoansByAddress& returnable_loans);
   /// Returns the last batch that all required followers hold, or 0.
   uint64_t get_held_batch() const;
   /// Returns whether another batch may be cut: there is a backup, and no follower is too far behind.

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/injected_defect.h"
 #include "parameters/replication.h"
+#include "parameters/verification.h"
 #include "replication/record_key.h"
 
 namespace neap::replication {
@@ -48,7 +49,8 @@ void LoanTable::announce_packet(ShardId borrower, const Message& packet) const {
 std::optional<LoanOffer> LoanTable::lend_bodies(ShardId borrower, std::span<const Message> packets) {
   const ProcessId lender = site_.membership.get_local_process();
   const ShardConfig* config = find_borrower(borrower);
-  if (config == nullptr || (!config->lenders.processes.contains(lender) &&
+  const bool is_active_backup = config != nullptr && config->backup == lender && parameters::use_active_backups != 0;
+  if (config == nullptr || (!is_active_backup && !config->lenders.processes.contains(lender) &&
                             std::ranges::none_of(packets, std::bind_front(&LoanTable::is_announced, this)))) {
     return std::nullopt;
   }

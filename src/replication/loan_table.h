@@ -17,7 +17,8 @@ class LoanTable {
 
   /// Sends a LoanNotice if `packet` is large, and the view does not list this process as a lender of `borrower`.
   void announce_packet(ShardId borrower, const Message& packet) const;
-  /// Retains the large attachments of `packets`, if this process is listed or has announced one of them.
+  /// Retains the large attachments of `packets`, if this process is listed, has announced one of them or may be the
+  /// active backup of `borrower`.
   std::optional<LoanOffer> lend_bodies(ShardId borrower, std::span<const Message> packets);
   void handle_report(const LoanReport& report);
   /// Returns null if the loan is not here.

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/injected_defect.h"
 #include "parameters/active_backups.h"
+#include "replication/loan_table.h"
 
 namespace neap::replication {
 namespace {
@@ -45,7 +46,15 @@ void LogReceiver::send_confirmation(Message confirmation) {
   }
 }
 
-bool LogReceiver::insert_derived_values(LogPart& part) const {
+bool LogReceiver::insert_local_values(LogPart& part) const {
+  for (const auto& [change_index, attachment_index, loan_index] : part.returned_loans) {
+    const Buffer* body = context_.get_loan_table().find_body(get_id(), {context_.get_local_process(), loan_index});
+    if (body == nullptr) {
+      return false;
+    }
+    part.changes.at(change_index).mutation.value.attachments.at(attachment_index) = *body;
+    context_.get_platform().reach_fault_point("replication.loan_returned");
+  }
   for (Change& change : part.changes) {
     if (change.value_state == ValueState::kDerived) {
       std::optional<Message> value = machine_ ? machine_->find_derived_value(change.mutation.key) : std::nullopt;
@@ -87,7 +96,7 @@ bool LogReceiver::handle_segment(const LogSegment& message) noexcept {
   }
   for (const Message& entry : entries) {
     auto part = decode<LogPart>(entry);
-    if (!bodies_.resolve_references(part) || !insert_derived_values(part)) {
+    if (!bodies_.resolve_references(part) || !insert_local_values(part)) {
       return false;
     }
     if (needs_snapshot_) {

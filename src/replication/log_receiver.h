@@ -39,8 +39,8 @@ class LogReceiver final : private FollowedShard {
   void report_damage(std::string_view description) override { context_.report_damage(description); }
 
   void start_machine();
-  /// Gives the derived values of `part` to its changes. Returns false if the machine lacks one.
-  bool insert_derived_values(LogPart& part) const;
+  /// Gives the derived values and the returned loans of `part` to its changes. Returns false if this site lacks one.
+  bool insert_local_values(LogPart& part) const;
   void apply_batch_part(LogPart part);
   void apply_snapshot_part(LogPart part);
   const Message& get_retained_value(const Change& change) const;

@@ -68,7 +68,8 @@ void LogSender::allow_incomplete_copy() {
   continue_sending();
 }
 
-void LogSender::send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position) {
+void LogSender::send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position,
+                           const LoansByAddress& returnable_loans) {
   last_batch_ = batch_number;
   if (!is_open() && window_->get_queued_bytes() >= kWindowBytes) {
     reset_window();
@@ -84,7 +85,7 @@ void LogSender::send_batch(uint64_t batch_number, std::span<const Change> change
     changes = forwarded;
   }
   const size_t previous_bytes = window_->get_queued_bytes();
-  append_changes(changes, is_in_snapshot_ ? std::nullopt : std::optional(position));
+  append_changes(changes, is_in_snapshot_ ? std::nullopt : std::optional(position), returnable_loans);
   context_.get_counters().sent_batch_bytes += window_->get_queued_bytes() - previous_bytes;
   if (is_open()) {
     window_->send_entries();
@@ -150,26 +151,29 @@ void LogSender::handle_interruption() {
   bodies_->get_window().handle_interruption();
 }
 
-void LogSender::append_changes(std::span<const Change> changes, const std::optional<LogPosition>& position) {
+void LogSender::append_changes(std::span<const Change> changes, const std::optional<LogPosition>& position,
+                               const LoansByAddress& returnable_loans) {
   size_t begin = 0;
   size_t part_bytes = 0;
   for (size_t index = 0; index < changes.size(); ++index) {
     if (part_bytes >= kEntryBytes) {
-      append_part(changes.subspan(begin, index - begin), std::nullopt);
+      append_part(changes.subspan(begin, index - begin), std::nullopt, returnable_loans);
       begin = index;
       part_bytes = 0;
     }
     part_bytes += changes[index].estimate_encoded_bytes();
   }
   if (!changes.empty() || position) {
-    append_part(changes.subspan(begin), position);
+    append_part(changes.subspan(begin), position, returnable_loans);
   }
 }
 
 // Encodes a LogPart without copying `changes` into one.
-void LogSender::append_part(std::span<const Change> changes, const std::optional<LogPosition>& position) {
+void LogSender::append_part(std::span<const Change> changes, const std::optional<LogPosition>& position,
+                            const LoansByAddress& returnable_loans) {
   Marker& marker = markers_.emplace_back(Marker{position ? std::optional(last_batch_) : std::nullopt, !catch_up_});
   std::vector<BodyReference> references;
+  std::vector<BodyReference> returned_loans;
   Encoder encoder;
   encoder(cereal::make_size_tag(changes.size()));
   for (uint32_t change_index = 0; change_index < changes.size(); ++change_index) {
@@ -180,15 +184,22 @@ void LogSender::append_part(std::span<const Change> changes, const std::optional
     }
     std::optional<Change> reduced_change;
     for (uint32_t index = 0; index < change.mutation.value.attachments.size(); ++index) {
-      if (BodyHandle body = bodies_->find_held_body(change.mutation.value.attachments[index])) {
-        (reduced_change ? *reduced_change : reduced_change.emplace(change)).mutation.value.attachments[index] = {};
+      const Buffer& attachment = change.mutation.value.attachments[index];
+      if (const auto loan = returnable_loans.find(std::pair(attachment.data(), attachment.size()));
+          loan != returnable_loans.end() && loan->second.lender == follower_) {
+        returned_loans.push_back({change_index, index, loan->second.index});
+        context_.get_platform().trace.add_count("returned_loan_bytes", attachment.size());
+      } else if (BodyHandle body = bodies_->find_held_body(attachment)) {
         references.push_back({change_index, index, body->id});
         marker.referenced_bodies.push_back(std::move(body));
+      } else {
+        continue;
       }
+      (reduced_change ? *reduced_change : reduced_change.emplace(change)).mutation.value.attachments[index] = {};
     }
     encoder(reduced_change ? *reduced_change : change);
   }
-  encoder(references, position);
+  encoder(references, position, returned_loans);
   window_->append_entry(encoder.take_message());
 }
 

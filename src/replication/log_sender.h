@@ -40,8 +40,10 @@ class LogSender {
   /// Lets a snapshot end while the follower lacks shared records (see replica_store.h). It has no effect once the
   /// follower has held a complete copy, since a proposal may rely on that.
   void allow_incomplete_copy();
-  /// The store must apply the batch before the next call of any other function.
-  void send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position);
+  /// The store must apply the batch before the next call of any other function. The bodies of those
+  /// `returnable_loans` that the follower has lent are only named.
+  void send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position,
+                  const LoansByAddress& returnable_loans);
   /// Starts or continues the transfer of `buffers` under `staging_id`, and returns whether the follower holds them.
   bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority);
   void release_buffers(uint64_t staging_id);
@@ -63,8 +65,10 @@ class LogSender {
   void reset_window();
   SendWindow::Transmitter make_transmitter(Priority priority);
   void send_open_request();
-  void append_changes(std::span<const Change> changes, const std::optional<LogPosition>& position);
-  void append_part(std::span<const Change> changes, const std::optional<LogPosition>& position);
+  void append_changes(std::span<const Change> changes, const std::optional<LogPosition>& position,
+                      const LoansByAddress& returnable_loans = {});
+  void append_part(std::span<const Change> changes, const std::optional<LogPosition>& position,
+                   const LoansByAddress& returnable_loans);
   void advance_catch_up(CatchUp& catch_up);
   void continue_sending();
 

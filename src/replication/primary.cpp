@@ -112,6 +112,7 @@ void Primary::cut_batch() {
   }
   borrower_.set_keeps_loans(state_machine_->may_borrow_bodies());
   const std::vector<Change> borrowed_changes = borrower_.insert_placeholders(changes);
+  const LoansByAddress returnable_loans = borrower_.list_returnable_loans();
   if (!inbox_.has_waiting_packets()) {
     borrower_.discard_offers();
   }
@@ -141,7 +142,7 @@ void Primary::cut_batch() {
   if (!changes.empty() || position.epoch != context_.get_config().epoch) {
     position = {context_.get_config().epoch, position.sequence + 1};
   }
-  batch.number = followers_.send_batch(changes, position);
+  batch.number = followers_.send_batch(changes, position, returnable_loans);
   if (has_previews) {
     outbox_.send_previews(batch.packets);
   }

@@ -2,6 +2,8 @@
 // value_fetcher.h and borrower.h.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <variant>
 #include <vector>
@@ -27,6 +29,9 @@ struct LoanId {
 
   auto operator<=>(const LoanId&) const = default;
 };
+
+/// Loans by the address and size of their bodies.
+using LoansByAddress = absl::flat_hash_map<std::pair<const std::byte*, size_t>, LoanId>;
 
 using StoredLoan = std::pair<LoanId, Buffer>;
 
@@ -63,6 +68,8 @@ struct LogPart {
   std::vector<Change> changes;
   std::vector<BodyReference> references;
   std::optional<LogPosition> position;
+  /// The attachments that the follower itself has sent and retains. Each `body_id` is a LoanId::index.
+  std::vector<BodyReference> returned_loans = {};
 };
 
 /// Consecutive entries of a log stream or a channel. One with no entries is a probe.
