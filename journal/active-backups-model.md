@@ -2,7 +2,7 @@
 
 A verified forecast runs twice, and each run also ships its tiles to a backup that never uses them. An *active backup* would instead repeat each task of
 its primary as the log arrives. On eight real sites, a prototype halved the bytes but saved only 1 to 2% of the time. The open questions were whether it wins at the night's scale, with
-churn and with speeds that differ by 2 times, and how backups should be assigned. **Every figure here is simulated.**
+churn and with speeds that differ by 2 times, and how backups should be assigned. **Every figure here is simulated.** [What was then built](active-backups.md) differs from the plan below in several steps.
 
 ## Two models
 
