@@ -77,6 +77,8 @@ Twice the rate of prefetches, or a rate that follows the wet blocks, made no dif
 
 - **A deeper pipeline.** Three stages were 1 to 2% slower than two, and unrolling gained nothing.
 - **Skipping the Froude limit's root** behind a branch gained nothing on either CPU.
+- **One limit, chosen by the sign of the discharge**, instead of two. On Intel under uniform rain it was equal with AVX-512, and 7 to 10% slower with AVX2.
+- **Starting both vectors of an AVX2 block before finishing either** had a median 4% better and a tenth percentile 2% worse, so it was not kept.
 
 ## The benchmark's sequential time
 
