@@ -59,15 +59,6 @@ class Executor {
   virtual bool can_fuse_tasks() const { return true; }
   /// Whether equal inputs must give equal results in `program`, which is open and has had a result.
   virtual bool is_auditable(const ProgramUid& /*program*/) const { return true; }
-  /// Returns the checksum by which a replay recognizes `outputs`, buffers of one of this executor's results. It
-  /// combines the checksums that they have from the worker.
-  virtual uint64_t compute_checksum(std::span<Buffer* const> outputs) const {
-    uint64_t checksum = 0;
-    for (const Buffer* output : outputs) {
-      checksum = extend_checksum(checksum, std::as_bytes(output->get_checksums()));
-    }
-    return checksum;
-  }
   /// Called when `result` commits; a stale result never does. Returns an error message to fail the program.
   virtual std::optional<std::string> check_commit(const TaskResult& /*result*/) { return std::nullopt; }
 };

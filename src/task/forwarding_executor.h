@@ -29,9 +29,6 @@ class ForwardingExecutor : public Executor {
   bool is_auditable(const ProgramUid& program) const override { return executor_.is_auditable(program); }
   bool is_loading_module(const ProgramUid& program) const override { return executor_.is_loading_module(program); }
   bool can_fuse_tasks() const override { return executor_.can_fuse_tasks(); }
-  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override {
-    return executor_.compute_checksum(outputs);
-  }
   std::optional<std::string> check_commit(const TaskResult& result) override { return executor_.check_commit(result); }
 
  private:

@@ -140,9 +140,10 @@ TEST_F(OutputBlockTest, BodyCanChangeItsSizeAndBeReplacedTwice) {
 }
 
 TEST_F(OutputBlockTest, ChecksumIsTheSameWhetherTheWorkerOrTheSiteComputesIt) {
-  std::vector<uint64_t> checksums;
+  std::vector<std::vector<uint64_t>> checksums;
   on_result = [&] {
-    checksums.push_back(executor->compute_checksum(std::array{&results.begin()->second.writes.at(0).body.value()}));
+    const std::span<const uint64_t> values = results.begin()->second.writes.at(0).body.value().get_checksums();
+    checksums.emplace_back(values.begin(), values.end());
   };
   for (const uint32_t worker_count : {1, 16}) {
     start_pool({.worker_count = worker_count});
@@ -151,7 +152,7 @@ TEST_F(OutputBlockTest, ChecksumIsTheSameWhetherTheWorkerOrTheSiteComputesIt) {
     }
   }
   rewrite_body(kItem, initial_body, {{kWrite, {kItem}, 0, 'b'}});
-  const uint64_t first = checksums.at(0);
+  const std::vector<uint64_t> first = checksums.at(0);
   EXPECT_THAT(checksums, ElementsAre(first, first, first, first, testing::Ne(first)));
 }
 
