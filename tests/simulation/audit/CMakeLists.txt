@@ -2,4 +2,4 @@ neap_add_test(audit_simulation_test USES neap_miscomputation neap_simulation_sup
 target_include_directories(audit_simulation_test PRIVATE ../dataflow)
 target_compile_definitions(audit_simulation_test PRIVATE NEAP_MODULE_DIRECTORY="${PROJECT_BINARY_DIR}/modules")
 add_dependencies(audit_simulation_test racing_consumers undeclared_accesses)
-add_dependencies(audit_simulation_test checked_values contended_writers counted_rounds fibonacci hashed_ring)
+add_dependencies(audit_simulation_test checked_values contended_writers counted_rounds fibonacci hashed_ring invalid_programs)

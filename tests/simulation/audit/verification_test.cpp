@@ -4,6 +4,8 @@
 
 #include "audit_fixture.h"
 #include "program/run_role.h"
+#include "simulation_support/memory_corruptor.h"
+#include "task/forwarding_executor.h"
 
 namespace neap {
 namespace {
@@ -60,6 +62,28 @@ TEST(Verification, PublishesNothingWithoutAnAgreement) {
   fixture.break_site(0);
   EXPECT_THAT(fixture.run_program(make_verified_ring()), HasSubstr("error: no two of 6 runs"));
   EXPECT_THROW(get_output(fixture.client, fixture.last_program), ClientError);
+}
+
+TEST(Verification, TakesNoDamagedOutputValueForADisagreement) {
+  const std::string expected_output = AuditFixture::compute_expected_output(make_verified_ring());
+  // The values of the two runs come in any order, so both have some of these.
+  for (int damaged_index = 0; damaged_index < 48; damaged_index += 7) {
+    TaskValueObserver observer;
+    int output_count = 0;
+    observer.on_value = [&](TaskValueObserver::Role role, const Buffer& value) {
+      if (role == TaskValueObserver::Role::kOutput && output_count++ == damaged_index) {
+        flip_bit(value, 0);
+      }
+    };
+    DataflowFixture fixture({.site_count = 4,
+                             .host = {.limits = {.audit_fraction = 0}},
+                             .wrap_executor = [&observer](Executor& executor, EventLoop& /*loop*/) {
+                               return observer.wrap_executor(std::make_unique<ForwardingExecutor>(executor));
+                             }});
+    const ProgramUid program = fixture.client.submit_program(make_verified_ring());
+    EXPECT_EQ(fixture.wait_for_output(program), expected_output);
+    EXPECT_EQ(get_program(fixture.client, program).verification_run_count, 2) << "value " << damaged_index;
+  }
 }
 
 /// Sites from `worker_site_count` on have no workers.
