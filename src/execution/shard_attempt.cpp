@@ -16,6 +16,15 @@ double compute_remaining_fraction(const AnchorLoads::Sum& loads) {
                                      : 1;
 }
 
+/// Returns whether the log of `attempt` has unconfirmed tasks, and no follower has given up on them.
+bool awaits_confirmation(const LineageLog& lineage, const AttemptId& attempt,
+                         std::span<const ShardConfirmation> confirmations) {
+  return !lineage.is_confirmed() && std::ranges::none_of(confirmations, [&attempt](const auto& confirmation) {
+    const auto entry = confirmation.find(attempt);
+    return entry != confirmation.end() && !entry->second.error.empty();
+  });
+}
+
 }  // namespace
 
 ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records,
@@ -140,7 +149,9 @@ void ShardAttempt::handle_confirmations() {
   const auto [fastest, slowest] = positions.value_or(std::pair<TaskPosition, TaskPosition>());
   lineage.set_follower_positions(fastest, slowest);
   recorder_.handle_confirmation(lineage);
-  if (!was_confirmed && lineage.is_confirmed()) {
+  if (halt_state_ == HaltState::kAuditing && !awaits_confirmation(lineage, link_.get_id(), context_.confirmations)) {
+    link_.send_report(0);
+  } else if (!was_confirmed && lineage.is_confirmed()) {
     execution_->schedule_report();
   }
 }
@@ -153,6 +164,11 @@ void ShardAttempt::advance_halt() {
   if (!is_replaying()) {
     link_.mark_failed();
     execution_->required_audits.expedite_audits();
+    // A wrong result of this primary may have caused the failure, and then costs only a rollback.
+    if (awaits_confirmation(execution_->lineage, link_.get_id(), context_.confirmations)) {
+      context_.shard.call_when_saved([] {});  // Makes the batch with the last tasks prompt.
+      return;
+    }
   }
   if (is_replaying() ? link_.has_failed() : !execution_->required_audits.is_pending()) {
     halt_state_ = HaltState::kAudited;
