@@ -73,7 +73,20 @@ A program with active backups keeps both run records, and its second run waits w
 The check `two_executions` knows nothing of the protocol. It records the digest and the site of each execution at the executors. No checkpoint or output may have more tasks
 than two sites had agreed on. Its first version counted a frame once, and raised 2 false alarms in 100 seeds, since a frame can run again with more fused calls.
 
-@SEEDS@
+| Injected defect | First seed that showed it, from 40,000,000,000 |
+|---|---|
+| `unconfirmed_output`, `erased_when_saved`, `inherited_log_trusted` | 2 |
+| `uncompared_repetition` | 5 |
+| `unconfirmed_checkpoint` | 6 |
+
+The balance raised no false alarm in about 2,000 seeds. In 250 of them, 65 programs went to two runs: 49 for their operators, and 16 because only one site worked.
+
+The tests found two further defects:
+
+- **A wrong result that made a later task throw** ended the attempt before the backup had repeated it. The program then ran twice from its start, and no site was blamed. A failure now waits for the
+  confirmations, as it waits for required audits.
+- **The digest run of a pair hashed a damaged output value** without verifying it, so a flipped bit looked like a wrong result. With one working site left, the program then failed. The hash now
+  comes from the worker's checksums. Only the new seed ranges have verified programs with many outputs.
 
 The Spin model now has the two rules in which the code differs from the plan. A replay confirms nothing by itself. And a follower may count a task that it ran as an earlier
 primary, because the present one replays it first. That is safe only if the task was no retry, and only if a confirmation ends with its primary's stream. The model passes with

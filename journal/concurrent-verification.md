@@ -51,8 +51,8 @@ All three were found in simulation, and are fixed.
 - A run whose only site was slow got other sites only if *every* site that did not work was suspended. One crashed desktop thus made it wait for the
   end of the other run: 1.70 times the time of two healthy sites, in 4 of 6 seeds. One suspended site of that run now suffices, and all six are under 1.1.
 - A shard recognizes the entry site by the entry task's audit. After a failover in a pool of two, a run could continue in another shard with no required
-  audits, in 10 of 20 seeds of `EntrySiteAudit`. The only site of a run now always has them. A run with several sites can still lose them in this way. Its output then
-  needs an equal one from the other run, unless one site has computed all of it and the other run has not begun. Storing the entry site in `AttemptInfo` would close that gap.
+  audits, in 10 of 20 seeds of `EntrySiteAudit`. The only site of a run now always has them. A run with several sites could still lose them in this way, until
+  the entry site [travelled with the attempt](active-backup-verification.md#two-gaps-of-two-runs).
 - After an outage, two right results could share a site, and so confirm nothing. The last pair then avoided healthy sites, and one faulty site failed the program,
   in 3 of about 160 seeds of `VerifiedOutage.LeavesAWrongSiteOutvoted` (93, 102 and 158). It now avoids the sites that all dissenting runs have in common.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Every verdict names the site whose result the program had used. A late undecided one is now ignored too if the output has no result of that site.
 
-The auditing site may be the wrong one, and the output may have its results. That is no reason to refuse it: a program also continues when the auditor is *proven* wrong, and its outputs are refused only once that site is quarantined.
+The auditing site may be the wrong one, and the output may have its results. That first seemed no reason to refuse it, since a program also continues when the auditor is *proven* wrong. But only a proof counts towards a quarantine. So such an output is [now refused](../active-backup-verification.md#two-gaps-of-two-runs), unless the origin is already known to be wrong, as here.
 
 **Test.** `LateVerdict.RefusesNoOutputThatLacksTheDisputedResult`. It sends the verdicts itself, so it depends on no seed.
 
