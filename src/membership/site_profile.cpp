@@ -62,7 +62,7 @@ Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second) {
       std::max<int>({landmark_difference_ms, first.profile.min_round_trip_ms, second.profile.min_round_trip_ms}));
 }
 
-std::vector<ShardId> select_main_office_shards(const View& view, std::vector<ShardId> shards) {
+std::vector<ShardId> select_main_office_shards(const View& view, const std::vector<ShardId>& shards) {
   const auto get_primary = [&view](ShardId shard) -> const SiteInfo& {
     return view.sites.at(view.shards.at(shard).primary.site);
   };

@@ -33,6 +33,6 @@ int8_t update_speed_class(int8_t current_class, double speed);
 Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second);
 
 /// Returns those of `shards` whose primaries are in the office that has the most of them.
-std::vector<ShardId> select_main_office_shards(const View& view, std::vector<ShardId> shards);
+std::vector<ShardId> select_main_office_shards(const View& view, const std::vector<ShardId>& shards);
 
 }  // namespace neap
