@@ -47,13 +47,18 @@ target_link_libraries(defective_objects PUBLIC neap_faults neap_warnings)
 add_executable(simulate_defects)
 target_link_libraries(simulate_defects PRIVATE defective_objects fault_runner)
 
-# Under one seed in 1,000 shows this defect, so a directed scenario catches it.
-add_executable(directed_defects ../directed/pending_outcome_test.cpp ../directed/monitored_cluster.cpp)
+# Few seeds show these defects, so directed scenarios catch them.
+add_executable(directed_defects ../directed/pending_outcome_test.cpp ../directed/monitored_cluster.cpp
+                                ../../audit/backup_verification_test.cpp)
+target_include_directories(directed_defects PRIVATE ../../dataflow)
 target_compile_definitions(directed_defects PRIVATE NEAP_MODULE_DIRECTORY="${NEAP_MODULE_OUTPUT_DIRECTORY}")
 target_link_libraries(directed_defects PRIVATE defective_objects GTest::gmock GTest::gtest_main)
-add_test(NAME InjectedDefect.forgotten_outcome COMMAND directed_defects)
+add_test(NAME InjectedDefect.forgotten_outcome COMMAND directed_defects --gtest_filter=*PendingOutcome*)
 set_tests_properties(InjectedDefect.forgotten_outcome PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=forgotten_outcome
                      PASS_REGULAR_EXPRESSION "the outcome is never published")
+add_test(NAME InjectedDefect.self_confirmation COMMAND directed_defects --gtest_filter=*CountsNoRepetitionOfARetry*)
+set_tests_properties(InjectedDefect.self_confirmation PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=self_confirmation
+                     PASS_REGULAR_EXPRESSION "wait_for_output")
 
 add_executable(daemon_error_test daemon_error_test.cpp)
 target_include_directories(daemon_error_test PRIVATE ../../dataflow)
