@@ -148,11 +148,13 @@ void RepetitionServer::accept_offer(bool is_idle) {
   if (is_busy) {
     return;
   }
-  const auto get_rank = [](const Offer& offer) { return std::pair(offer.purpose, !offer.is_first_choice); };
+  const auto get_rank = [](const StoredOffer& stored) {
+    return std::tuple(stored.offer.purpose, !stored.offer.is_first_choice,
+                      stored.arrival_time + Duration(stored.offer.delay_ns));
+  };
   auto best = offers_.end();
   for (auto entry = offers_.begin(); entry != offers_.end(); ++entry) {
-    if ((best == offers_.end() || get_rank(entry->second.offer) < get_rank(best->second.offer)) &&
-        is_due(entry->second, is_idle)) {
+    if ((best == offers_.end() || get_rank(entry->second) < get_rank(best->second)) && is_due(entry->second, is_idle)) {
       best = entry;
     }
   }

@@ -18,8 +18,8 @@ constexpr Duration kMinRetryDelay = 200ms;
 /// An audit's inputs have the lowest priority on the link.
 constexpr int kTransferTimeFactor = 10;
 constexpr uint32_t kMaxBackoffShift = 6;
-/// The sites that have run equal tasks end them within this fraction of their run time. Until then the successor is
-/// worth waiting for: if another site took its audit, the last two audits could be left with only one site.
+/// The successor may still run a task like this one, and is worth waiting for: if another site took its audit, the last
+/// two audits could be left with only one site. That wait lasts for the run time, or this fraction of it once awaited.
 constexpr int kSuccessorWaitDivisor = 8;
 /// An awaited audit that no site has accepted after this fraction of its run time runs beside a site's own tasks.
 constexpr int kAcceptanceWaitDivisor = 4;
@@ -76,7 +76,8 @@ void RemoteAudit::send_offers() {
   const TimePoint now = placer_.get_platform().loop.get_time();
   first_offer_time_ = first_offer_time_.value_or(now);
   const Duration delay =
-      *first_offer_time_ - now + std::max(parameters::audit_offer_interval, get_run_time() / kSuccessorWaitDivisor);
+      *first_offer_time_ - now +
+      std::max(parameters::audit_offer_interval, get_run_time() / (is_awaited_ ? kSuccessorWaitDivisor : 1));
   // The site that has computed a retry usually has a like audit of its own.
   const uint32_t effect_bits = claim_.origin == placer_.get_local_site() ? 0 : options_.effect_bits;
   remote_.send_offers(list_auditors(kOfferCount, kNoSite),

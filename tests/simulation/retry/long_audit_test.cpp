@@ -20,5 +20,18 @@ TEST(LongAudits, OfOneTaskOnEachSiteRunAtOnceAlthoughTheTasksEndAtDifferentTimes
   }
 }
 
+TEST(LongAudits, WaitForASuccessorThatStartedLate) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    RetryFixture fixture(3, 8s, seed);
+    // One task ends 1.6 s after the others.
+    fixture.select_fault = [=](size_t index, const Task& task) {
+      return WorkerFault{.slowdown = index == seed % 3 && !task.is_audit ? 1.2 : 1};
+    };
+    fixture.run_program(RetryFixture::make_program("phases", 3, 1));
+    // The last task and its audit take 17.6 s.
+    EXPECT_LT(fixture.last_run_time / 1ms, 19'000) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace neap
