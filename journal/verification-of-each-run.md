@@ -22,9 +22,14 @@ A module cannot see the pool, but must know whether a second site exists. So it 
 Two mechanisms of the runtime take a short success for a fact about the task. An idle site is offered every long task, and one that declined it would have "finished first" and
 stopped the real run, so such a result counts as a failure of the offer. It is also left out of the peak run time, from which tasks become overdue.
 
-In a test, one frame went back and forth 25,000 times in four minutes. I blamed the idle sender for stealing it back, and kept the frame from thieves for 250 ms. That changed nothing, except that
-a frame could now stay behind a long run, since idle sites had stopped asking by then. The cause was item affinity: the frame did not say that it had left its creator, so its receiver
-sent it to the site that had its inputs. The rule against the sender's steals stays, without the delay, for the time in which the receiver is busy.
+In a test, one frame went back and forth 25,000 times in four minutes. I blamed the idle sender for stealing it back, and a rule against that changed nothing. The cause was item affinity:
+the frame did not say that it had left its creator, so its receiver sent it to the site that had its inputs.
+
+Steals did matter for the three commands, which took 17, 25 and 25 s. A site that ended a little earlier stole from the ring, and the last frame was left with only the site that it avoids. So while a passed
+frame is the oldest of its queue, its sender cannot steal there, and no other site can for 500 ms.
+
+On an overloaded host, one of three sites was suspended as slow, and the two others could not outvote a faulty one. A site that is suspended for up to 30 s therefore counts, and the frame
+circulates until it returns.
 
 ## What a single faulty site could do
 

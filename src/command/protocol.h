@@ -83,6 +83,7 @@ struct RunRequest {
   std::string checksum;
   std::vector<uint64_t> avoided_sites;
   uint64_t avoided_cpu_model = 0;
+  bool delays_decline = false;
 };
 
 struct RunEnd {

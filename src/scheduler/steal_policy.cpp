@@ -29,9 +29,10 @@ bool has_new_homed_frames(const FrameRunner& runner, TimePoint now) {
 }
 
 /// The site that has passed a frame on is often idle, and would take it back only to pass it on again.
-bool keeps_passed_frame(const Dispatcher& dispatcher, const FrameRunner& runner, SiteId thief) {
-  const SiteId previous_site = find_previous_site(runner.get_graph().get_ready_queue().get_oldest_continuation());
-  return previous_site == thief || (previous_site != kNoSite && dispatcher.has_idle_worker());
+bool keeps_passed_frame(const FrameRunner& runner, SiteId thief, TimePoint now) {
+  const Frame* oldest = runner.get_graph().get_ready_queue().get_oldest_continuation();
+  const SiteId previous_site = find_previous_site(oldest);
+  return previous_site == thief || (previous_site != kNoSite && now < oldest->ready_time + kHandoffWaitTime);
 }
 
 /// Returns the shard in which the thief of `request` takes frames of `runner`, or kNoShard.
@@ -149,7 +150,7 @@ bool share_frames(const Dispatcher& dispatcher, SiteId thief, const StealRequest
   std::ranges::copy_if(dispatcher.get_runners(), std::back_inserter(candidates), [&](const FrameRunner* runner) {
     return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
            runner->get_link().may_run_on(thief) && !has_new_homed_frames(*runner, now) && !is_dormant(*runner, now) &&
-           !keeps_passed_frame(dispatcher, *runner, thief) &&
+           !keeps_passed_frame(*runner, thief, now) &&
            (request.kind != Kind::kBusy ||
             runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
   });

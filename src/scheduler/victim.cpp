@@ -1,5 +1,6 @@
 #include "scheduler/victim.h"
 
+#include "execution/frames/site_handoff.h"
 #include "membership/large_pool.h"
 #include "parameters/scheduler.h"
 #include "scheduler/steal_policy.h"
@@ -208,6 +209,13 @@ void Victim::schedule_push() {
   if (!blocked_timer_.is_pending() &&
       std::ranges::any_of(dispatcher_.get_runners(), std::bind_front(&Victim::is_blocked, this))) {
     blocked_timer_.start(kBlockedEvacuationInterval, [this] { evacuate_frames(/*includes_blocked=*/true); });
+  }
+  const auto has_passed_frame = [](const FrameRunner* runner) {
+    return find_previous_site(runner->get_graph().get_ready_queue().get_oldest_continuation()) != kNoSite;
+  };
+  if (!lifeline_requests_.empty() && !handoff_timer_.is_pending() &&
+      std::ranges::any_of(dispatcher_.get_runners(), has_passed_frame)) {
+    handoff_timer_.start(kHandoffWaitTime, [this] { schedule_push(); });
   }
   const bool has_receiver =
       !lifeline_requests_.empty() || local_thief_.is_pool_idle() ||

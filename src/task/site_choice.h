@@ -2,8 +2,9 @@
 // the SDK, since such a task is not a function of its inputs.
 //
 // The task spawns kSiteChoiceCount frames with no slots, and emits a last value with kSiteChoiceKey. Frame N is meant
-// for a pool with N + 1 working sites, and the last also for larger ones. The commit drops the value and all frames but
-// that one, and sends it to the next working site by id. It may still be stolen, and so return to the first site.
+// for a pool with N + 1 working sites, counting briefly suspended ones, and the last also for larger ones. The commit
+// drops the value and all frames but that one, and sends it to the next working site by id. It may still be stolen, and
+// so return to the first site.
 #pragma once
 
 #include <cstdint>

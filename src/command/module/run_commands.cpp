@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kMaxStopCount = 3;
 /// So many results outvote one faulty site.
 constexpr size_t kMaxResultCount = 3;
+/// So many declines mean that no other site can take the run at the moment, and further ones are delayed.
+constexpr uint32_t kUndelayedDeclineCount = 8;
 
 /// Declares a read without making it. The task's accesses must not depend on whether the site has unpacked the image,
 /// because a retry on another site must repeat them.
@@ -33,7 +35,7 @@ struct RunState {
   RunRequest request;
   std::vector<Execution> results;  ///< Only the first has emitted its files.
   std::vector<Execution> stops;
-  bool is_declined = false;  ///< By some site since the last execution.
+  uint32_t decline_count = 0;  ///< Since the last execution.
 };
 
 /// Returns nothing if this site declines the request.
@@ -134,9 +136,10 @@ RunRequest make_request(const RunState& state, uint32_t site_count) {
   std::ranges::for_each(state.results, avoid_site);
   std::for_each(state.stops.rbegin(), state.stops.rend(), avoid_site);
   // No site knows the others' CPUs, so a run tries one further site for another model.
-  if (request.command.is_verified && state.results.size() == 1 && !state.is_declined && site_count > 2) {
+  if (request.command.is_verified && state.results.size() == 1 && state.decline_count == 0 && site_count > 2) {
     request.avoided_cpu_model = state.results.front().identity.cpu_model;
   }
+  request.delays_decline = state.decline_count >= kUndelayedDeclineCount;
   return request;
 }
 
@@ -146,7 +149,7 @@ void continue_elsewhere(Context& context, const RunState& state) {
   for (uint32_t site_count = 1; site_count <= kSiteChoiceCount; ++site_count) {
     spawn_run(context, state, site_count);
   }
-  context.emit_value(kSiteChoiceKey, state.is_declined ? kDeclinedValue : std::string_view());
+  context.emit_value(kSiteChoiceKey, state.decline_count > 0 ? kDeclinedValue : std::string_view());
 }
 
 /// `site_count` is the number of working sites up to kSiteChoiceCount, or 0 before the first execution.
@@ -158,7 +161,7 @@ void run_command(Context& context, RunState state, uint32_t site_count, const st
   }
   std::vector<std::string> parts;
   const std::optional<Execution> execution = request_run(context, make_request(state, site_count), parts);
-  state.is_declined = !execution;
+  state.decline_count = execution ? 0 : state.decline_count + 1;
   if (execution && !execution->end.missing_reason.empty()) {
     state.stops.push_back(*execution);
     if (state.stops.size() == kMaxStopCount) {

@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/hash.h"
 #include "command/file_tree.h"
@@ -28,6 +29,7 @@ constexpr uint64_t kMaxOutputBytes = uint64_t{512} << 20;
 /// Below this, a command is stopped, so that it does not take the space that the site needs. Twice as much lets one
 /// start.
 constexpr uint64_t kMinFreeDiskBytes = uint64_t{256} << 20;
+constexpr std::chrono::milliseconds kDeclineDelay(50);
 
 void send_reply(Reply::Kind kind, std::string data) { send_message(encode_value(Reply{kind, std::move(data)})); }
 
@@ -90,6 +92,9 @@ class Runner {
     }
     if (std::ranges::count(request.avoided_sites, identity_->site) > 0 ||
         request.avoided_cpu_model == identity_->cpu_model) {
+      if (request.delays_decline) {
+        std::this_thread::sleep_for(kDeclineDelay);
+      }
       return std::nullopt;
     }
     Execution execution{*identity_};
