@@ -36,6 +36,9 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
                    check_size("the part", data.size(), 1, value.byte_count - std::min(offset, value.byte_count));
                    check_size("the value", value.byte_count, 1, abi::kMaxItemBytes);
                  },
+                 [&](const catalog::GetResultBlock& get) {
+                   check_size("the root of the block", get.block.root.byte_count, 1, abi::kMaxItemBytes);
+                 },
                  [&](const catalog::OpenUpload& upload) { check_name(upload.name); },
                  [&](const catalog::DeleteItem& deletion) { check_written_name(deletion.name); },
                  [&](const catalog::GetItem& get) { check_name(get.name); },
