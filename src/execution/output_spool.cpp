@@ -16,7 +16,6 @@ constexpr char kKeyByte = 'O';
 constexpr size_t kMaxValueCountPerMinBlock = 256;
 /// Blocks overlap, so that the link is busy while the holders sync.
 constexpr size_t kMaxUploadCount = 4;
-constexpr uint64_t kMaxSpooledBytes = uint64_t{64} << 20U;
 
 /// Calls `on_group` with consecutive `values` whose size is about that of a block.
 void visit_groups(std::vector<OutputValue> values, const auto& on_group) {
@@ -115,7 +114,8 @@ void OutputSpool::start_uploads() {
     if (block_bytes == 0) {
       return;
     }
-    if (block_bytes < parameters::max_result_block_bytes && waiting_parts_.begin()->first >= due_part_end_) {
+    if (block_bytes < parameters::max_result_block_bytes && waiting_parts_.begin()->first >= due_part_end_ &&
+        !is_full()) {
       if (!delay_timer_.is_pending()) {
         delay_timer_.start(parameters::max_output_delay, [this] { handle_empty_shard(); });
       }
@@ -176,7 +176,8 @@ void OutputSpool::send_values(std::vector<OutputValue> values, std::optional<Sto
   link_.send_to_catalog(OutputBatch{link_.get_id(), link_.get_last_cut().number, std::move(values), std::move(block)});
 }
 
-bool OutputSpool::is_full() const { return byte_count_ >= kMaxSpooledBytes; }
+// A value passes two stages, to the backup and to the disks, and each may hold as much as a channel.
+bool OutputSpool::is_full() const { return byte_count_ / 2 > link_.get_platform().limits->max_channel_bytes; }
 
 void OutputSpool::describe_uploads(std::vector<std::string>& details) const {
   if (!is_empty()) {

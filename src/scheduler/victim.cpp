@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPushDelay = 1ms;
+constexpr Duration kRecheckInterval = 100ms;
 /// Each site of a burst may have to connect, load the module and fetch the elements that it creates.
 constexpr Duration kCreationDuration = 200ms;
 constexpr Duration kBurstDuration = 20ms;
@@ -210,12 +211,13 @@ void Victim::schedule_push() {
       std::ranges::any_of(dispatcher_.get_runners(), std::bind_front(&Victim::is_blocked, this))) {
     blocked_timer_.start(kBlockedEvacuationInterval, [this] { evacuate_frames(/*includes_blocked=*/true); });
   }
+  // While a long task runs, no event would offer a passed frame whose wait has ended.
   const auto has_passed_frame = [](const FrameRunner* runner) {
     return find_previous_site(runner->get_graph().get_ready_queue().get_oldest_continuation()) != kNoSite;
   };
-  if (!lifeline_requests_.empty() && !handoff_timer_.is_pending() &&
+  if (!lifeline_requests_.empty() && !recheck_timer_.is_pending() &&
       std::ranges::any_of(dispatcher_.get_runners(), has_passed_frame)) {
-    handoff_timer_.start(kHandoffWaitTime, [this] { schedule_push(); });
+    recheck_timer_.start(kRecheckInterval, [this] { schedule_push(); });
   }
   const bool has_receiver =
       !lifeline_requests_.empty() || local_thief_.is_pool_idle() ||

@@ -61,7 +61,7 @@ class Victim {
   std::optional<Duration> start_latency_ = Duration();
   Timer push_timer_;
   Timer blocked_timer_{platform_.loop};
-  Timer handoff_timer_{platform_.loop};  ///< Serves the lifelines once a passed frame may be stolen.
+  Timer recheck_timer_{platform_.loop};
   Spreader spreader_{platform_, membership_};
   /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
   TimePoint last_burst_time_ = TimePoint::min();
