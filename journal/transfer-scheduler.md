@@ -65,6 +65,23 @@ late leaves was found by reading, and its fix is **not measured** at that size.
 Packing and hashing needed no change. Only the third copy is packed, and block ids come from checksums that the buffers have. Each copy is verified
 before it is written, which P7 requires, at under 0.1 ns a byte against 1 ns for the write.
 
+## Leaves behind failed checkpoints
+
+With active backups, an eighth on **separate machines** had 3 late leaves of 24, which waited for their shards and not for files. The simulated
+one had 9, each of 14 to 21 s. A trace showed a cycle. An urgent round failed, but its shards were not told, and kept delaying their moves. A cut that
+stores nothing came before the retry, and waited seconds for confirmations. The moves then reached their limit of 20 s during a retry, and failed
+it. The largest forecast's checkpoint was 55 s old when the trace ended.
+
+A failed round now releases the moves that wait for it, and no other cut precedes its retry. The two changes were not measured apart, and have no directed test.
+
+| **Simulated**, `--verify --set use_active_backups=1`, the first 225 s, one run each | Late leaves of 24 | Longest leave | Greatest age of a checkpoint |
+|---|---|---|---|
+| Seed 61: before; after | 9; 0 | 21.3; 6.9 s | Over 55; 44 s |
+| Seed 22: before; after | 0; 1 | 4.0; 7.8 s | Not recorded; 47 s |
+
+A leave can still wait for one urgent round. Only a round that survives a move would end that. In these runs, the backups wrote 99% of their blocks from
+memory. Of 23 to 24 GB of blocks that were sent, 18 were third copies, and 4 to 5 were handovers.
+
 ## Wrong guesses
 
 - **That a class which gets half of the link can be recognized as busy by that.** With one copy beside it, it has exactly half, and the copy kept its

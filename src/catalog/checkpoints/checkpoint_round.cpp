@@ -99,6 +99,14 @@ void CheckpointRound::make_urgent() {
   }
 }
 
+void CheckpointRound::release_moves() {
+  for (const auto& [shard, epoch] : awaited_epochs_) {
+    if (is_urgent_ && shard > kCatalogShardCount) {
+      services_.shard.send_message(shard, encode_shard_message(CutRequest{attempt_, cut_}));
+    }
+  }
+}
+
 std::map<ShardId, ShardCounts> CheckpointRound::list_empty_shards() const {
   std::map<ShardId, ShardCounts> shards;
   for (const auto& [shard, report] : reports_) {

@@ -38,6 +38,8 @@ class CheckpointRound {
   void handle_report(ShardId sender, const InputsReport& report);
   void handle_view_change();
   void make_urgent();
+  /// To be called when the round fails. The moves that wait for it would otherwise wait for the next round too.
+  void release_moves();
 
   CutId get_cut() const { return cut_; }
   TimePoint get_start_time() const { return start_time_; }

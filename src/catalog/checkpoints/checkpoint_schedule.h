@@ -18,6 +18,8 @@ class CheckpointSchedule {
   bool is_checkpoint_due(bool has_progressed) const;
   /// Returns whether the loss bound leaves no time for another checkpoint that fails.
   bool is_urgent() const;
+  /// Returns whether a checkpoint has failed, and is about to be repeated.
+  bool awaits_retry() const { return services_.get_time() < retry_time_; }
   /// Returns how long to wait for a shard that has been absent since `absence_time`: as long as a rollback would have
   /// cost then, unless the two together would exceed the loss bound.
   Duration compute_max_wait(TimePoint absence_time) const;

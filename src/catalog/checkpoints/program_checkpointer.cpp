@@ -337,6 +337,7 @@ void ProgramCheckpointer::store_manifest() {
 
 void ProgramCheckpointer::fail_round() {
   if (round_->has_cut()) {
+    round_->release_moves();
     round_run_->get_schedule().record_failure();
   } else {
     archive_retry_time_ = services_.get_time() + services_.get_intervals().min_wait;

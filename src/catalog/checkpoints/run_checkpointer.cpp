@@ -64,7 +64,9 @@ bool RunCheckpointer::is_checkpoint_due() const {
 
 bool RunCheckpointer::has_idle_shards() const {
   const TimePoint idle_limit = services_.get_time() - services_.get_intervals().min_wait;
+  // Such a cut can take seconds, and would delay the retry, which finds those shards too.
   return is_attempt_running() && host_.is_attempt_open() && host_.get_participants().size() > 1 &&
+         !schedule_.awaits_retry() &&
          std::ranges::any_of(idle_times_, [idle_limit](const auto& entry) { return entry.second <= idle_limit; });
 }
 

@@ -140,6 +140,8 @@ void PartRecorder::handle_request(const CutRequest& request) {
   if (*request.is_urgent && (capture_ || request.cut.number > link_.get_last_cut().number)) {
     urgency_timer_.start(CheckpointStore::kMaxMoveDelay, [this] { end_urgency(); });
     link_.get_platform().reach_fault_point("checkpoint.urgent");
+  } else if (!*request.is_urgent && urgency_timer_.is_pending()) {
+    end_urgency();  // The urgent round has failed.
   }
   if (!request_cut(request.cut)) {
     return;
