@@ -88,6 +88,10 @@ memory. Of 23 to 24 GB of blocks that were sent, 18 were third copies, and 4 to 
   half for good. The threshold is a third.
 - **That an urgent checkpoint can have a quarter at once.** A site that repairs two shards of 512 MiB then missed the 10 s before the next crash, and
   the stall was 7.5 s instead of 1.6. It gets a sixteenth for the first 10 s.
+- **That a leaver should copy the parts of an open checkpoint at once, and that a replica is the best site for any part.** With disks of 1 MB/s and a
+  leave every 3 s, those copies filled the disks that the checkpoint needed, and its age reached 65 to 71 s. Without the first, it was 44 and 60 s in two
+  seeds, and without both, 44 to 50 s in three. A leaver still does not wait for such a part.
+- **That a manifest can wait as long for a slow disk as a part.** The two waits add up, to 16 s. A small object gets a substitute after 2 s.
 - **That short queues alone fix slow links.** One message of 1 MiB still takes seconds, and a checkpoint waited for one in each of its round trips.
 - **That an idle program should not replace a lost copy during a drain.** `CongestedDrain` took 277 s instead of 293, still too long, and parts stayed
   on two disks for longer. It was undone.

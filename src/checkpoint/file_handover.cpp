@@ -73,9 +73,10 @@ std::vector<FileHandover::DueObject> FileHandover::list_due_objects(const std::m
       object.has_active_holder = has_holder(is_site_active);
       object.is_required = !object.has_active_holder && !has_holder(is_live_replica_site);
       object.is_lasting = retention.lasting_roots.contains(root) || is_unchanged(files, object);
-      // The copy would delay the checkpoint that is about to make it obsolete.
-      object.is_deferred =
-          is_leaving() ? may_defer && is_home_live && retention.replaced_roots.contains(root) : !object.is_lasting;
+      // The copy would delay the checkpoint that is about to make it obsolete, or the one of which it is a part.
+      const bool delays_checkpoint = retention.replaced_roots.contains(root) ||
+                                     (object.has_active_holder && info.label.number >= retention.min_open_number);
+      object.is_deferred = is_leaving() ? may_defer && is_home_live && delays_checkpoint : !object.is_lasting;
       object.awaits_replica =
           is_unchanged(files, object) && !uploads_.contains(object.key) &&
           (awaits_view || is_new_replica_due(view, info.replica_range.shard, local_site, info.holders));
@@ -120,7 +121,7 @@ void FileHandover::start_copy(const DueObject& object) {
   const ExtraCopy copy{.other_holders = object.info.holders,
                        .seed = root.hash.low ^ context_.membership.get_local_process().site,
                        .is_lasting = object.is_lasting,
-                       .shard = object.info.replica_range.shard};
+                       .shard = object.is_lasting ? object.info.replica_range.shard : kNoShard};
   uploads_[object.key] = std::make_unique<ObjectUpload>(
       context_, program, BlockMap(), StoreRequest{root, object.info.label, object.info.replica_range, true},
       UploadPolicy{.extra_copy = copy}, [this, key = object.key](const std::optional<StoredObject>& stored) {

@@ -17,6 +17,7 @@ constexpr Duration kStallTimeout = 10s;
 constexpr Duration kLinkStallTimeout = 60s;
 /// An object of this size does not delay a repair.
 constexpr uint64_t kMaxUnpacedBytes = uint64_t{1} << 20U;
+constexpr int kSmallObjectDelayDivisor = 4;
 constexpr size_t kMinCopyCount = 2;
 /// If so many sites refuse an extra copy, the cause is probably here.
 constexpr size_t kMaxExtraCopyAttemptCount = 8;
@@ -45,6 +46,11 @@ ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, BlockMap bl
       substitution_time_(get_platform().loop.get_time() +
                          CheckpointIntervals(*get_platform().limits).substitution_delay),
       policy_(std::move(policy)) {
+  // A manifest follows the parts, so its wait for a slow disk adds to theirs. A further copy of it costs little.
+  if (count_block_bytes(blocks_) <= kMaxUnpacedBytes) {
+    const TimePoint now = get_platform().loop.get_time();
+    substitution_time_ = now + (substitution_time_ - now) / kSmallObjectDelayDivisor;
+  }
   poll_holders();
 }
 
