@@ -16,5 +16,7 @@ inline constexpr uint32_t kSiteChoiceCount = 4;
 inline constexpr std::string_view kSiteChoiceKey("\0neap\0site-choice", 17);
 /// The value of a task that has done nothing but pass its work on. It must not replace a run that is under way.
 inline constexpr std::string_view kDeclinedValue = "declined";
+/// As kDeclinedValue, but the site may take the frame back, and would then run it.
+inline constexpr std::string_view kDeferredValue = "deferred";
 
 }  // namespace neap

@@ -12,7 +12,7 @@ inline bool has_site_choice(const TaskResult& result) {
 
 /// Returns whether the task has only passed its work on.
 inline bool is_declined(const TaskResult& result) {
-  return has_site_choice(result) && result.outputs.back().value.as_string_view() == kDeclinedValue;
+  return has_site_choice(result) && !result.outputs.back().value.empty();
 }
 
 }  // namespace neap

@@ -145,11 +145,11 @@ RunRequest make_request(const RunState& state, uint32_t site_count) {
 
 void spawn_run(Context& context, const RunState& state, uint32_t site_count);
 
-void continue_elsewhere(Context& context, const RunState& state) {
+void continue_elsewhere(Context& context, const RunState& state, std::string_view choice_value) {
   for (uint32_t site_count = 1; site_count <= kSiteChoiceCount; ++site_count) {
     spawn_run(context, state, site_count);
   }
-  context.emit_value(kSiteChoiceKey, state.decline_count > 0 ? kDeclinedValue : std::string_view());
+  context.emit_value(kSiteChoiceKey, choice_value);
 }
 
 /// `site_count` is the number of working sites up to kSiteChoiceCount, or 0 before the first execution.
@@ -160,7 +160,8 @@ void run_command(Context& context, RunState state, uint32_t site_count, const st
                                                   : make_irreproducible_outcome(state));
   }
   std::vector<std::string> parts;
-  const std::optional<Execution> execution = request_run(context, make_request(state, site_count), parts);
+  const RunRequest request = make_request(state, site_count);
+  const std::optional<Execution> execution = request_run(context, request, parts);
   state.decline_count = execution ? 0 : state.decline_count + 1;
   if (execution && !execution->end.missing_reason.empty()) {
     state.stops.push_back(*execution);
@@ -184,7 +185,7 @@ void run_command(Context& context, RunState state, uint32_t site_count, const st
       return emit_outcome(context, state, make_irreproducible_outcome(state));
     }
   }
-  continue_elsewhere(context, state);
+  continue_elsewhere(context, state, execution ? "" : request.avoided_cpu_model != 0 ? kDeferredValue : kDeclinedValue);
 }
 
 void spawn_run(Context& context, const RunState& state, uint32_t site_count) {

@@ -5,6 +5,8 @@ namespace {
 
 /// A continuation frame has no anchor. One with this in `anchor.high` has the site that it has left in `anchor.low`.
 constexpr uint64_t kHandoffMarker = UINT64_MAX;
+/// Replaces a site that may take the frame back.
+constexpr SiteId kUnnamedSite = UINT64_MAX;
 
 constexpr uint32_t kMaxAwaitedSuspensionPeriodS = 30;
 
@@ -33,6 +35,7 @@ void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, 
   }
   const size_t index =
       std::clamp<size_t>(shards_by_distance.size() + count_briefly_suspended_sites(view), 1, kSiteChoiceCount) - 1;
+  const bool may_return = result.outputs.back().value.as_string_view() == kDeferredValue;
   result.outputs.pop_back();
   result.frames = {std::move(result.frames[index])};
   // The local site is the last in this order, so the sites form a ring, in which each gets as much as it sends.
@@ -41,7 +44,7 @@ void apply_site_choice(AttemptLink& link, const View& view, const Frame& frame, 
     FrameHeader header{chosen.id, std::move(chosen.spec), frame.depth + 1};
     header.key = link.get_shard().get_id();  // It has left its creator, and so does not go to its items.
     header.anchor.high = kHandoffMarker;
-    header.anchor.low = local_site;
+    header.anchor.low = may_return ? kUnnamedSite : local_site;
     link.send_to_peer(shards_by_distance.begin()->second, std::vector{ReadyFrame{std::move(header)}});
   }
 }
