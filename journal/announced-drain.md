@@ -30,6 +30,11 @@ Simulated, 40 desktops, five servers and 640 MiB of idle items (`full_drain_test
 | This placement alone: bytes sent; longest leave | 4.86; 16.2 s | 3.87; 5.7 s | 9.15; 2.3 s |
 | With checkpoint files that follow the replicas | **2.79; 0.15 s** | **2.98; 0.15 s** | **4.30; 1.6 s** |
 
+With 420 desktops that leave in five minutes, and 40 GB and the links both scaled down by ten, the pool sent **3.19 times the state**. The longest leave took 0.1 s, and nothing rolled back (one simulated run; the state is idle).
+On one host, `neap bench drain --sites 12 --servers 3 --announce-leaves` with 128 MiB had right answers, and nine leaves of at most 0.14 s. It has not run on separate machines.
+
+The simulation in which 200 of 420 sites leave unannounced in 30 s now passes: the latest leave takes 1.78 times its allowance, against a limit of 2 and 6.3 before. So some unannounced leaves are still late.
+
 ## Drains that nobody announced
 
 If the servers take over when a share f of the desktops remains, a replica is copied 1 + ln(1/f) times. The target of 4 times the state would need f above 0.7. But a drain of 200 of 420 looks

@@ -30,4 +30,7 @@ Simulated: 16 tiles with tasks of 3 ms and 600 steps, which take 11.0 s on three
 So a program of 11 s can still lose 9%. With four times the steps, which the test has, the loss was 0 to 3%. Most of it is at the start, before the first plan. The catalog shards and the client's site may still be distant, and the module crosses their slow links.
 With tasks of 200 ms, three distant sites cut 73 s to 38 s, so they are still used where that gains.
 
+A backup with no workers still turns lineage off. Placement now avoids that while a second working site exists, except in a drain to servers. Logging regardless was tried too briefly to keep: one worker and three servers sent 21 MB for
+77 MB of tiles, with no baseline measured.
+
 Frames without anchors are stolen without regard to distance, and the cost model has no shared uplink.

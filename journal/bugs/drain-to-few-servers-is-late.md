@@ -15,8 +15,8 @@ the handover of checkpoints that are soon replaced, and the running programs' to
 | Uploads pause at both ends of a shard whose leaver has waited for a minute | 8 of 48 leaves were killed. A simulated drain took 362 to 393 s instead of 383 to 402 s |
 | Also, after 30 s a leaver hands over only the objects that it must | The simulated shards arrived after about 280 s, and checkpoints then filled the links |
 
-`Drain.DISABLED_TwoHundredOf420SitesLeaveInThirtySeconds` fails too: a leave takes 6.3 times its allowance, against 2. Sites with small replicas hand over
-other sites' checkpoint parts for 15 to 20 s, which that allowance does not count. Its other assertions hold. It takes six minutes, and stays disabled.
+`Drain.DISABLED_TwoHundredOf420SitesLeaveInThirtySeconds` failed too: a leave took 6.3 times its allowance, against 2. Sites with small replicas handed over
+other sites' checkpoint parts for 15 to 20 s. It now passes with 1.78, and stays disabled only because it takes minutes and 6 GB.
 
 **Since then,** files follow their shards to the new replicas, and the test takes 293 s ([measurements](../transfer-scheduler.md)).
 
