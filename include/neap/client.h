@@ -106,7 +106,9 @@ struct SubmissionInput {
 struct Submission {
   std::filesystem::path module_path = {};
   std::vector<std::string> arguments = {};
-  std::string name = {};  ///< For listings. If empty, the stem of `module_path`.
+  /// For listings. If empty, the stem of `module_path`. The part before its last slash is the program's project, and
+  /// projects get equal shares of the pool among equal deadlines.
+  std::string name = {};
   std::vector<SubmissionInput> inputs = {};
   /// Keeps all the program's state on two disks. Required to write named items.
   bool is_durable = false;
@@ -119,6 +121,8 @@ struct Submission {
   /// ProgramInfo::is_verified tells which happened.
   bool is_verification_optional = false;
   std::vector<DataSetBinding> data_sets = {};
+  /// Until this program ends, the running programs with the same `name` lose their deadlines and yield their cores.
+  bool supersedes_earlier = false;
 };
 
 struct ProgramInfo {

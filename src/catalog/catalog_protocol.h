@@ -110,9 +110,10 @@ struct StartProgram {  // -> ProgramStatus
   ProgramUid program;
   uint64_t declared_total_units = 0;  ///< 0 means none.
   std::vector<float> declared_round_counts;
-  std::set<ShardId> input_shards;  ///< The catalog shards with the module or an input. If empty, any may have one.
-  uint32_t max_wait_ms = 0;        ///< Delays the reply until a third site has the program, by at most this long.
-  int64_t client_unix_ms = 0;      ///< Set by the client's session.
+  std::set<ShardId> input_shards;   ///< The catalog shards with the module or an input. If empty, any may have one.
+  uint32_t max_wait_ms = 0;         ///< Delays the reply until a third site has the program, by at most this long.
+  int64_t client_unix_ms = 0;       ///< Set by the client's session.
+  bool supersedes_earlier = false;  ///< See Submission.
 };
 
 struct GetProgram {  // -> ProgramStatus

@@ -206,7 +206,15 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  [&](ItemFragment& fragment) { salvage_barrier_.add_fragment(sender, std::move(fragment)); },
                  [&](ChannelCounts& counts) { salvage_barrier_.add_counts(sender, std::move(counts)); },
                  [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
+                 [&](ProgramSupersession& supersession) {
+                   for (auto& [program, coordinator] : programs_) {
+                     if (coordinator.add_superseding_program(supersession)) {
+                       superseded_programs_[supersession.program].push_back(program);
+                     }
+                   }
+                 },
                  [&](ProgramEnd& end) {
+                   release_superseded_programs(end.program);
                    if (programs_.contains(end.program) && !programs_.at(end.program).has_ended()) {
                      drop_program(end.program);  // It has ended in another home.
                    }
@@ -221,6 +229,16 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  },
                  [](auto& /*content*/) { fail_assertion("message is for a catalog shard", __FILE__, __LINE__); }},
       decoded);
+}
+
+void CatalogShard::release_superseded_programs(const ProgramUid& ended_program) {
+  if (const auto entry = superseded_programs_.extract(ended_program)) {
+    for (const ProgramUid& program : entry.mapped()) {
+      if (const auto found = programs_.find(program); found != programs_.end()) {
+        found->second.remove_superseding_program(ended_program);
+      }
+    }
+  }
 }
 
 void CatalogShard::handle_item_message(ShardId sender, ItemMessage& message) {

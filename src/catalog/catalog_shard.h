@@ -37,6 +37,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   bool has_program_ended(const ProgramUid& program) const { return ended_programs_.contains({program}); }
   void begin_salvage(const RecordMap& records);
   RunCoordinator* find_run(const AttemptId& attempt);
+  void release_superseded_programs(const ProgramUid& ended_program);
   void handle_item_message(ShardId sender, ItemMessage& message);
   void handle_report(ShardId sender, AttemptReport& report);
   catalog::Reply create_program(const catalog::CreateProgram& request);
@@ -94,6 +95,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   NameTable names_;
   SalvageBarrier salvage_barrier_;
   std::map<ProgramUid, ProgramCoordinator> programs_;
+  std::map<ProgramUid, std::vector<ProgramUid>> superseded_programs_;  ///< By the program that supersedes them.
   InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items(), bodies_};
   ProgramAdopter adopter_{context_.get_checkpoint_services(), *this};
   ProgramRestorer restorer_;

@@ -63,6 +63,24 @@ bool ProgramCoordinator::holds_slot() const {
   });
 }
 
+void ProgramCoordinator::send_share_group(const AttemptId& attempt, ShardId shard) {
+  const std::string_view project_name = get_project_name(record_.spec.name);
+  const ShareGroup group{project_name.empty() ? 0 : hash_text(project_name).low, !superseding_programs_.empty()};
+  if (group == ShareGroup() && sent_groups_.empty()) {
+    return;
+  }
+  if (const auto [entry, is_new] = sent_groups_.try_emplace({attempt, shard}, group);
+      is_new || std::exchange(entry->second, group) != group) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptGroup{attempt, group}));
+  }
+}
+
+bool ProgramCoordinator::add_superseding_program(const ProgramSupersession& supersession) {
+  return record_.state == ProgramState::kRunning && record_.spec.name == supersession.name &&
+         record_.submit_unix_ms < supersession.submit_unix_ms &&
+         superseding_programs_.insert(supersession.program).second;
+}
+
 void ProgramCoordinator::start_runs() {
   context_.platform.reach_fault_point("program.admitted");
   handle_view_change();
@@ -141,6 +159,10 @@ void ProgramCoordinator::start_program(const catalog::StartProgram& request, Res
     save_record();
     queue_entry_.emplace(context_.queue, static_cast<ProgramQueue::Member&>(*this), record_, true);
     queue_entry_->admit_programs();
+    for (ShardId shard = 1; shard <= kCatalogShardCount && request.supersedes_earlier; ++shard) {
+      context_.shard.send_message(
+          shard, encode_shard_message(ProgramSupersession{record_.id, record_.spec.name, record_.submit_unix_ms}));
+    }
     checkpointer_.start_program(request.input_shards);
   }
   if (request.max_wait_ms > 0 && !has_ended() && checkpointer_.awaits_archive()) {
@@ -179,6 +201,7 @@ SiteFilter ProgramCoordinator::get_site_filter(size_t run_index) const {
 void ProgramCoordinator::handle_report(RunCoordinator& run, ShardId sender, AttemptReport report) {
   const AttemptReport answer{.probe_id = report.probe_id, .details = report.details};
   const bool has_backlog = *report.has_backlog;
+  send_share_group(report.attempt, sender);
   run.handle_report(sender, std::move(report));
   record_probe_answer(sender, answer);
   if (queue_entry_ && !has_backlog) {
@@ -255,6 +278,7 @@ void ProgramCoordinator::close_program(Outcome outcome, bool is_confirmed) {
     run.end_run();
   }
   queue_entry_.reset();
+  sent_groups_.clear();
   record_.state = ProgramState::kClosing;
   record_.outcome = std::move(outcome);
   record_.is_confirmed = is_confirmed;

@@ -60,6 +60,9 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   /// Erases the records of a program that has ended or was relocated.
   void erase_records();
   void handle_view_change() override;
+  /// Returns false if `supersession` does not concern this program.
+  bool add_superseding_program(const ProgramSupersession& supersession);
+  void remove_superseding_program(const ProgramUid& program) { superseding_programs_.erase(program); }
   void handle_audit(const catalog::ReportAudit& report);
   void handle_report(RunCoordinator& run, ShardId sender, AttemptReport report);
 
@@ -108,6 +111,8 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   void start_runs() override;
   /// No run starts an attempt until the queue admits the program.
   void enqueue_program();
+  /// Tells `shard` the program's ShareGroup, unless it knows it.
+  void send_share_group(const AttemptId& attempt, ShardId shard);
   void publish_outcome();
   /// With `omits_unfinished_runs`, they are those of the runs that have had a part in the outcome.
   ProgramCounts compute_counts(bool omits_unfinished_runs = false) const;
@@ -135,6 +140,9 @@ class ProgramCoordinator final : private RunHost, private ManifestHost, private 
   ProgramSuspender suspender_{
       context_.get_checkpoint_services(), static_cast<RunHost&>(*this), record_, checkpointer_, runs_,
       [this] { enqueue_program(); }};
+  /// These two affect only speed, and a failover forgets them.
+  std::set<ProgramUid> superseding_programs_;
+  std::map<std::pair<AttemptId, ShardId>, ShareGroup> sent_groups_;
 };
 
 }  // namespace neap

@@ -140,6 +140,7 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
                                                     work.round_counts.size(), WorkDeclaration::kMaxPartCount));
     }
     start = {program, work.total_units, std::move(work.round_counts), inputs.shards};
+    start.supersedes_earlier = submission.supersedes_earlier;
   } catch (...) {
     discard_submission(channel, program);
     throw;

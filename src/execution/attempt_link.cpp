@@ -86,8 +86,8 @@ TaskDescription AttemptLink::describe_task(TaskInputs inputs) const {
 }
 
 Urgency AttemptLink::get_urgency() const {
-  return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.core_share,
-          id_.program.low};
+  const bool has_deadline = state_.info.deadline_unix_ms != 0 && !get_share_group().is_superseded;
+  return {has_deadline ? state_.info.deadline_unix_ms : INT64_MAX, state_.info.core_share, id_.program.low};
 }
 
 void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {

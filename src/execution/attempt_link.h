@@ -67,6 +67,11 @@ class AttemptLink {
   TaskDescription describe_task(TaskInputs inputs) const;
 
   Urgency get_urgency() const;
+  const ShareGroup& get_share_group() const { return *state_.share_group; }
+  void set_share_group(const ShareGroup& group) {
+    *state_.share_group = group;
+    is_state_changed_ = true;
+  }
   void set_core_share(float core_share) {
     *state_.peak_core_share = get_peak_core_share();
     state_.info.core_share = core_share;
@@ -126,6 +131,7 @@ class AttemptLink {
     AppendedField<float> peak_core_share;
     AppendedField<bool> is_restartable;
     AppendedField<std::optional<SiteId>> entry_site;
+    AppendedField<ShareGroup> share_group;
   };
 
   using Counts = ShardCounts;

@@ -316,6 +316,11 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                             attempt->get_link().set_core_share(share.core_share);
                           }
                         },
+                        [&](AttemptGroup& group) {
+                          if (ShardAttempt* attempt = find_attempt(group.attempt)) {
+                            attempt->get_link().set_share_group(group.group);
+                          }
+                        },
                         [&](AttemptFilter& filter) {
                           if (ShardAttempt* attempt = find_attempt(filter.attempt)) {
                             attempt->get_link().set_site_filter(std::move(filter.site_filter));

@@ -51,6 +51,17 @@ struct Urgency {
   auto operator<=>(const Urgency&) const = default;
 };
 
+/// Programs with equal values are one group. Among equal deadlines, a site divides its workers among groups by weight.
+struct ShareGroup {
+  static constexpr double kSupersededWeight = 1.0 / 16;
+
+  uint64_t project_hash = 0;   ///< 0 for the programs that have no project.
+  bool is_superseded = false;  ///< By a later submission. Such a program has no deadline either.
+
+  double get_weight() const { return is_superseded ? kSupersededWeight : 1; }
+  auto operator<=>(const ShareGroup&) const = default;
+};
+
 struct SlotToken {
   FrameId frame;
   uint32_t slot_index = 0;
@@ -234,6 +245,12 @@ struct AttemptShare {
   float core_share = 0;
 };
 
+/// Answers a shard's first report, unless the program has the default group, and its first after a change.
+struct AttemptGroup {
+  AttemptId attempt;
+  ShareGroup group;
+};
+
 /// Answers a report with another `site_filter_hash`. So an outdated filter from a peer or a checkpoint does not last.
 struct AttemptFilter {
   AttemptId attempt;
@@ -248,6 +265,13 @@ struct AttemptEnd {
 /// attempt.
 struct AttemptStop {
   AttemptId attempt;
+};
+
+/// To every catalog shard: the running programs with the same name and an earlier submission yield to `program`.
+struct ProgramSupersession {
+  ProgramUid program;
+  std::string name;
+  int64_t submit_unix_ms = 0;
 };
 
 /// To every catalog shard, which drops the program's inputs, and from there to the owners of its named items.
@@ -340,11 +364,12 @@ struct UploadsCheck {
 };
 
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
-                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
-                                  ProgramEnd, ChunkDeletion, AttemptLoss, CutRequest, CutReport, PartReport,
-                                  InputsRequest, InputsReport, PartLoadRequest, PartLoadReport, AttemptFilter,
-                                  RelocationEnd, InputsCheck, UploadsCheck, ItemFragment, ChannelCounts, OutputBatch>;
+using ShardMessage =
+    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
+                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion,
+                 AttemptLoss, CutRequest, CutReport, PartReport, InputsRequest, InputsReport, PartLoadRequest,
+                 PartLoadReport, AttemptFilter, RelocationEnd, InputsCheck, UploadsCheck, ItemFragment, ChannelCounts,
+                 OutputBatch, AttemptGroup, ProgramSupersession>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

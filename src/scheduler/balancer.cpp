@@ -203,7 +203,8 @@ void Balancer::handle_message(SiteId sender, const SnapshotRequest& request) {
       request.is_evacuation && lock != locks_.end() && lock->second.order && !lock->second.is_started) {
     unlock_collection(collection);
   }
-  SnapshotReply reply{request.plan_id, parts_.describe_site(collection.attempt, request.deadline_unix_ms)};
+  SnapshotReply reply{request.plan_id,
+                      parts_.describe_site(collection.attempt, request.deadline_unix_ms, request.group)};
   PartSnapshot part;
   if (collection.key != kIndependentAnchors) {
     reply.is_locked = locks_.contains(collection) && !locks_.at(collection).is_candidate;

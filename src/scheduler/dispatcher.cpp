@@ -37,6 +37,11 @@ void Dispatcher::add_runner(FrameRunner& runner) {
 
 void Dispatcher::remove_runner(FrameRunner& runner) {
   std::erase(runners_, &runner);
+  std::erase_if(groups_, [this](const auto& entry) {
+    return entry.first != ShareGroup() && std::ranges::none_of(runners_, [&](const FrameRunner* other) {
+             return other->get_link().get_share_group() == entry.first;
+           });
+  });
   release_program(runner.get_link().get_id().program);
 }
 
@@ -74,15 +79,18 @@ std::vector<FrameRunner*> Dispatcher::list_backlogged_runners(bool counts_previe
   return backlogged;
 }
 
-std::tuple<int64_t, int64_t, double> Dispatcher::get_rank(const FrameRunner& runner) const {
+std::tuple<int64_t, int64_t, int64_t, double> Dispatcher::get_rank(const FrameRunner& runner) const {
   const AttemptLink& link = runner.get_link();
   const Duration run_time = programs_.at(link.get_id().program).run_time;
   const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
+  const auto entry = groups_.find(link.get_share_group());
+  const Group group = entry == groups_.end() ? Group() : entry->second;
+  const int64_t group_slice = group.run_time / parameters::time_slice;
   if (anchors.anchor_count > 0 && runner.get_graph().is_coupled() &&
-      run_time < run_time_floor_ - parameters::time_slice) {
-    return {link.get_urgency().deadline_unix_ms, INT64_MIN, -get_remaining_fraction(runner)};
+      run_time < group.program_time_floor - parameters::time_slice) {
+    return {link.get_urgency().deadline_unix_ms, group_slice, INT64_MIN, -get_remaining_fraction(runner)};
   }
-  return {link.get_urgency().deadline_unix_ms, run_time / parameters::time_slice, 0};
+  return {link.get_urgency().deadline_unix_ms, group_slice, run_time / parameters::time_slice, 0};
 }
 
 uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
@@ -301,8 +309,13 @@ void Dispatcher::handle_task_result(TaskResult result) {
                                    1.0 * task_time / (task_time + parameters::time_slice));
   Duration& run_time = program.run_time;
   const TimeShare share = compute_time_share(runner, runners_);
-  run_time = std::max(run_time, run_time_floor_ - 2 * parameters::time_slice - share.credit);
-  run_time_floor_ = std::max(run_time_floor_, run_time);
+  const ShareGroup& share_group = runner.get_link().get_share_group();
+  Group& group = groups_[share_group];
+  group.run_time = std::max(group.run_time, group_time_floor_ - 2 * parameters::time_slice);
+  group_time_floor_ = std::max(group_time_floor_, group.run_time);
+  group.run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) / share_group.get_weight());
+  run_time = std::max(run_time, group.program_time_floor - 2 * parameters::time_slice - share.credit);
+  group.program_time_floor = std::max(group.program_time_floor, run_time);
   run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * share.charge_rate);
   total_run_time_ += task_time;
   program.total_run_time += task_time;

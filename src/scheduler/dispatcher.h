@@ -80,13 +80,20 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
     double thread_count = 1;    ///< That a task can use: a mean, weighted by run time.
   };
 
+  struct Group {
+    Duration run_time{};  ///< Divided by its weight.
+    /// The run time of its program that was served last. A program that was idle restarts here, so idling earns no
+    /// credit.
+    Duration program_time_floor{};
+  };
+
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
   bool take_back_task(TaskId task) override;
   void handle_capacity_change() override { dispatch_tasks(); }
-  /// The least runs first: by deadline, then by weighted run time. Among the programs that have run for less than their
-  /// share, the spanning collection with the most remaining rounds is first.
-  std::tuple<int64_t, int64_t, double> get_rank(const FrameRunner& runner) const;
+  /// The least runs first: by deadline, then by the run time of its group, then by its own. Among the programs that
+  /// have run for less than their share, the spanning collection with the most remaining rounds is first.
+  std::tuple<int64_t, int64_t, int64_t, double> get_rank(const FrameRunner& runner) const;
   uint8_t compute_priority(const FrameRunner& runner) const;
   /// Returns the number of the site's running tasks from which `runner` starts no further one.
   size_t compute_task_limit(const FrameRunner& runner) const;
@@ -111,8 +118,8 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   std::vector<FrameRunner*> runners_;
   absl::flat_hash_map<ProgramUid, Program> programs_;
   absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;
-  /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
-  Duration run_time_floor_{};
+  std::map<ShareGroup, Group> groups_;  ///< The default one, and those of `runners_` that have run a task.
+  Duration group_time_floor_{};         ///< As Group::program_time_floor.
   TaskId last_task_id_ = 0;
   std::set<ProgramUid> blocked_programs_;
   bool is_stopped_ = false;

@@ -13,6 +13,10 @@ constexpr double kPreemptedCoreFraction = 0.1;
 constexpr Duration kSampleInterval = std::chrono::milliseconds(50);
 constexpr size_t kMaxPartLoadCount = 12;
 
+bool is_in_group(const FrameRunner& runner, const std::optional<ShareGroup>& group) {
+  return !group || runner.get_link().get_share_group() == *group;
+}
+
 }  // namespace
 
 bool LocalParts::is_plannable(const FrameRunner& runner) const {
@@ -77,7 +81,16 @@ PartSnapshot LocalParts::take_snapshot(const CollectionId& collection, size_t ma
   return part;
 }
 
-double LocalParts::compute_core_fraction(const AttemptId& attempt, int64_t deadline_unix_ms) const {
+double LocalParts::compute_group_fraction(const ShareGroup& group) const {
+  double total_weight = group.get_weight();
+  for (const ShareGroup& other : list_active_groups(dispatcher_.get_runners(), platform_.loop.get_time())) {
+    total_weight += other != group ? other.get_weight() : 0;
+  }
+  return group.get_weight() / total_weight;
+}
+
+double LocalParts::compute_core_fraction(const AttemptId& attempt, int64_t deadline_unix_ms,
+                                         const std::optional<ShareGroup>& group) const {
   double program_count = 1;
   double link_fraction = 1;
   for (const FrameRunner* runner : dispatcher_.get_runners()) {
@@ -93,10 +106,10 @@ double LocalParts::compute_core_fraction(const AttemptId& attempt, int64_t deadl
       if (other_deadline_unix_ms < deadline_unix_ms) {
         return kPreemptedCoreFraction;
       }
-      ++program_count;
+      program_count += is_in_group(*runner, group) ? 1 : 0;
     }
   }
-  return link_fraction / program_count * get_pair_fraction();
+  return link_fraction / program_count * (group ? compute_group_fraction(*group) : 1) * get_pair_fraction();
 }
 
 double LocalParts::get_pair_fraction() const {
@@ -107,17 +120,18 @@ double LocalParts::get_pair_fraction() const {
   return pair_fraction_.second;
 }
 
-placement::Site LocalParts::describe_site(const AttemptId& attempt, int64_t deadline_unix_ms) const {
-  placement::Site site{
-      .core_count = dispatcher_.count_available_workers(attempt) * compute_core_fraction(attempt, deadline_unix_ms),
-      .speed = speed_estimator_.get_speed(),
-      .bytes_per_s = bandwidth_estimator_.get_bytes_per_s(),
-      .transfer_backlog_s = convert_to_seconds(get_transfer_end_time() - platform_.loop.get_time())};
+placement::Site LocalParts::describe_site(const AttemptId& attempt, int64_t deadline_unix_ms,
+                                          const std::optional<ShareGroup>& group) const {
+  placement::Site site{.core_count = dispatcher_.count_available_workers(attempt) *
+                                     compute_core_fraction(attempt, deadline_unix_ms, group),
+                       .speed = speed_estimator_.get_speed(),
+                       .bytes_per_s = bandwidth_estimator_.get_bytes_per_s(),
+                       .transfer_backlog_s = convert_to_seconds(get_transfer_end_time() - platform_.loop.get_time())};
   if (site.core_count == 0) {
     return site;
   }
   for (const auto& [collection, totals] : list_totals()) {
-    if (!ordered_loads_.contains(collection) &&
+    if (!ordered_loads_.contains(collection) && is_in_group(*totals.runner, group) &&
         totals.runner->get_link().get_urgency().deadline_unix_ms <= deadline_unix_ms) {
       const auto known = collection_works_s_.find(collection);
       site.part_loads.push_back({collection.get_hash(),

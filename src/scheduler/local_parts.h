@@ -33,7 +33,11 @@ class LocalParts {
   /// Lists up to `max_anchor_count` of the anchors that a plan may move.
   PartSnapshot take_snapshot(const CollectionId& collection, size_t max_anchor_count);
   /// Describes the site to a plan for `attempt`. Programs with a later deadline than its own are no load to it.
-  placement::Site describe_site(const AttemptId& attempt = {}, int64_t deadline_unix_ms = INT64_MAX) const;
+  /// Nor are those of another group than `group`, if that is set: they take their share of the cores instead.
+  placement::Site describe_site(const AttemptId& attempt = {}, int64_t deadline_unix_ms = INT64_MAX,
+                                const std::optional<ShareGroup>& group = {}) const;
+  /// Returns the fraction of the cores that the other active groups leave to `group`.
+  double compute_group_fraction(const ShareGroup& group) const;
 
   /// Until remove_order(), the collection's load is that after its transfers.
   void add_order(const TransferOrder& order);
@@ -55,7 +59,8 @@ class LocalParts {
 
   bool is_plannable(const FrameRunner& runner) const;
   /// Returns the fraction of the cores that the link, and the frames with no anchor, leave to `attempt`.
-  double compute_core_fraction(const AttemptId& attempt, int64_t deadline_unix_ms) const;
+  double compute_core_fraction(const AttemptId& attempt, int64_t deadline_unix_ms,
+                               const std::optional<ShareGroup>& group) const;
   /// Returns compute_pair_fraction() where verified programs have active backups, and otherwise 1.
   double get_pair_fraction() const;
   TimePoint get_transfer_end_time() const;

@@ -35,6 +35,7 @@ struct SnapshotRequest {
   int64_t deadline_unix_ms = INT64_MAX;
   bool is_spanning = false;
   bool is_evacuation = false;  ///< The plan replaces one whose transfers have not started.
+  ShareGroup group = {};
 };
 
 /// The anchors of one collection on one site.

@@ -66,7 +66,7 @@ void Planner::record_round_trip(Duration sample) { round_trip_ = smooth_round_tr
 Participant Planner::describe_local_site() const {
   const SnapshotRequest& request = session_.request;
   Participant local{membership_.get_local_process().site,
-                    parts_.describe_site(request.collection.attempt, request.deadline_unix_ms),
+                    parts_.describe_site(request.collection.attempt, request.deadline_unix_ms, request.group),
                     parts_.take_snapshot(request.collection, parameters_.max_plan_anchor_count)};
   // The part's shard may have moved away since the plan started.
   if (local.part.main_shard == kNoShard || !is_working_site(membership_.get_view(), local.id, session_.filter)) {
@@ -111,13 +111,15 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
               .start_time = platform_.loop.get_time(),
               .crash_rate = link.get_shard().get_crash_rate(),
               .last_drawn_site = platform_.loop.generate_random()};
+  session_.request.group = link.get_share_group();
+  session_.has_other_group = parts_.compute_group_fraction(session_.request.group) < 1;
   const Participant& local = session_.participants.emplace_back(describe_local_site());
   session_.request.is_evacuation = local.site.core_count == 0;
   session_.asked_sites = {local.id};
   session_.anchor_count = local.part.anchors.size();
   // The known loads say little if the anchors cost nothing to move yet, must move, or displace other programs.
-  const bool is_exploring =
-      totals.is_new() || local.site.core_count == 0 || session_.request.deadline_unix_ms != INT64_MAX;
+  const bool is_exploring = totals.is_new() || local.site.core_count == 0 ||
+                            session_.request.deadline_unix_ms != INT64_MAX || session_.has_other_group;
   std::vector<Participant> candidates = list_candidates(totals);
   if (!is_exploring) {
     std::erase_if(candidates, [&](const Participant& candidate) {
@@ -245,6 +247,13 @@ placement::Plan Planner::make_plan(PlanBuilder& builder) const {
   parameters.transfer_uncertainty *= platform_.time_dilation;
   snapshot.contention = std::max(snapshot.contention, 1 - 1 / platform_.time_dilation);
   snapshot.pool_load_s = candidates_.compute_mean_load_s();
+  if (session_.has_other_group) {
+    // The known loads include those of the other groups.
+    snapshot.pool_load_s = 0;
+    for (const Participant& participant : session_.participants) {
+      snapshot.pool_load_s += participant.site.load_s / static_cast<double>(session_.participants.size());
+    }
+  }
   snapshot.missing_part_count = std::ranges::count_if(session_.peer_sites, [this](SiteId site) {
     return std::ranges::count(session_.participants, site, &Participant::id) == 0;
   });

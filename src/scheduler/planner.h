@@ -36,6 +36,7 @@ class Planner {
     size_t asked_peer_count = 0;
     size_t anchor_count = 0;
     bool has_locked_part = false;
+    bool has_other_group = false;  ///< On the local site.
     SiteId last_drawn_site = kNoSite;
   };
 

@@ -89,6 +89,17 @@ LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoi
   return hint;
 }
 
+std::set<ShareGroup> list_active_groups(std::span<FrameRunner* const> runners, TimePoint now) {
+  std::set<ShareGroup> groups;
+  for (const FrameRunner* runner : runners) {
+    if (runner->get_backlog_count() + runner->get_fetching_count() > 0 ||
+        (!is_dormant(*runner, now) && runner->get_graph().get_anchors().get_loads().get_total().anchor_count > 0)) {
+      groups.insert(runner->get_link().get_share_group());
+    }
+  }
+  return groups;
+}
+
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners) {
   Urgency highest;
   for (const FrameRunner* runner : runners) {

@@ -39,6 +39,10 @@ bool is_oldest_frame_a_writer(const FrameRunner& runner);
 /// Returns whether the frames of `runner` wait for something other than their next round, and so are no load.
 bool is_dormant(const FrameRunner& runner, TimePoint now);
 
+/// Returns the groups of the `runners` that have a frame that waits for a worker or an item, or anchors that are not
+/// dormant.
+std::set<ShareGroup> list_active_groups(std::span<FrameRunner* const> runners, TimePoint now);
+
 /// Returns the claim of the most urgent program that is running or ready in `runners`.
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners);
 

@@ -67,7 +67,8 @@ struct StealRequest {
   int64_t round_ns = 0;
   int64_t leaf_ns = 0;
   int64_t round_trip_ns = 0;
-  Urgency urgency;  ///< Of the program that a busy thief runs.
+  Urgency urgency;              ///< Of the program that a busy thief runs.
+  std::set<ShareGroup> groups;  ///< That are active on the thief.
   /// The thief has no anchors, and will run out of frames in about the time that a steal takes.
   bool is_running_low = false;
   /// Set by a victim shortly after a burst. It then keeps the items that the burst writes: the thief has its own share.

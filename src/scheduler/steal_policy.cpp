@@ -45,9 +45,13 @@ ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
 /// Returns whether the program of `runner` should displace the one that a busy thief runs.
 bool has_precedence(const FrameRunner& runner, const StealRequest& request) {
   const Urgency urgency = runner.get_link().get_urgency();
-  return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
-         Urgency{urgency.deadline_unix_ms, urgency.core_share * parameters::unfair_share_ratio, UINT64_MAX} <
-             request.urgency;
+  const ShareGroup& group = runner.get_link().get_share_group();
+  // Each group has a share of every site.
+  const bool is_group_absent = !request.groups.empty() && !request.groups.contains(group) &&
+                               urgency.deadline_unix_ms <= request.urgency.deadline_unix_ms;
+  return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag && !group.is_superseded &&
+         (is_group_absent || Urgency{urgency.deadline_unix_ms, urgency.core_share * parameters::unfair_share_ratio,
+                                     UINT64_MAX} < request.urgency);
 }
 
 bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {

@@ -152,6 +152,7 @@ StealRequest Thief::make_request(Kind kind) const {
   request.leaf_ns = load.leaf_time.count();
   request.round_trip_ns = round_trip_.count();
   request.urgency = urgency_;
+  request.groups = list_active_groups(dispatcher_.get_runners(), now);
   request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));
   request.is_running_low = (was_running_low_ || (kind == Kind::kBusy && request.leaf_ns > 0)) &&
                            request.round_ns == 0 && load.time <= kStealRoundTripCount * round_trip_;

@@ -7,12 +7,18 @@ namespace {
 
 constexpr float kMaxChargeRate = 16;
 
+bool are_in_one_group(const FrameRunner& first, const FrameRunner& second) {
+  return first.get_link().get_share_group() == second.get_link().get_share_group();
+}
+
 /// Stencils advance by equal numbers of rounds: a part that got less would hold back the other parts of its collection.
 TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, std::span<FrameRunner* const> runners) {
   Duration total_time{};
   int64_t stencil_count = 0;
   for (const FrameRunner* other : runners) {
-    const Duration time = other->get_graph().get_anchors().get_loads().get_total().run_time;
+    const Duration time = are_in_one_group(runner, *other)
+                              ? other->get_graph().get_anchors().get_loads().get_total().run_time
+                              : Duration();
     total_time += time;
     stencil_count += time > Duration() ? 1 : 0;
   }
@@ -34,7 +40,7 @@ double get_remaining_fraction(const FrameRunner& runner) {
 double compute_lead_fraction(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
   double lead_fraction = 0;
   for (const FrameRunner* other : runners) {
-    if (other->get_graph().is_coupled() &&
+    if (other->get_graph().is_coupled() && are_in_one_group(runner, *other) &&
         other->get_link().get_urgency().deadline_unix_ms <= runner.get_link().get_urgency().deadline_unix_ms) {
       lead_fraction = std::max(lead_fraction, get_remaining_fraction(*other) - get_remaining_fraction(runner));
     }
@@ -50,7 +56,7 @@ TimeShare compute_time_share(const FrameRunner& runner, std::span<FrameRunner* c
   // A program that has more cores in the pool gets less of this site.
   float ratio = 1;
   for (const FrameRunner* other : runners) {
-    if (other != &runner && other->get_backlog_count() > 0) {
+    if (other != &runner && other->get_backlog_count() > 0 && are_in_one_group(runner, *other)) {
       ratio = std::max(ratio, runner.get_link().get_info().core_share / other->get_link().get_info().core_share);
     }
   }

@@ -1,4 +1,4 @@
-// How the programs of equal deadline on one site share its workers.
+// How the programs of one ShareGroup and deadline on one site share its workers.
 #pragma once
 
 #include <span>

@@ -444,8 +444,9 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const P
   write_for_each_name(options, pending, [&](const std::string& name) { attempts.at(name).record_start(); });
   const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     attempts.at(scenario.name).acquire_name_for(scenario);
-    const std::string program_id =
-        make_submission(module_path, get_program_name(options, scenario.name), scenario).submit_program(client);
+    ForecastSubmission submission = make_submission(module_path, get_program_name(options, scenario.name), scenario);
+    submission.supersedes_earlier = true;
+    const std::string program_id = submission.submit_program(client);
     on_submitted();
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
     attempts.at(scenario.name).record_outcome(program_id, "");
