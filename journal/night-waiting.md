@@ -110,7 +110,7 @@ Dropped:
 
 On the separate machines, the daemons and the kernel had 12% of the cores, so the gain of admission there is probably nearer 4% than 7%.
 
-## Build plan
+## The plan that followed
 
 The order is by expected gain for the effort. The gains are estimates from the tables above.
 
@@ -134,3 +134,53 @@ Admission comes after them, and only as a whole, since each half lost time by it
 4. **A last batch.** Once the deferred work is about what the pool computes in one small member's time, all of it starts, and today's rules end it together.
 
 Try steps 2 to 4 with the client's oracle before building step 1. It must keep idle cores under 5% at 2.5 tiles a core to be worth its code. Halving the peak of held bytes may justify it even then, for the drain onto a few servers.
+
+## What was built of it
+
+**Simulated**: `simulate_night --seed 41 --round-stride 4 --verify`, one run each. Equal designs differ by up to 3%, and seed 41 was also used for tuning.
+
+| | Makespan, s | Idle, % | Daemons; kernel, % | Sent, GB | Moves | Helpers' time |
+|---|---|---|---|---|---|---|
+| Before | 393 | 3.7 | 7.8; 11.9 | 330 | 6,183 | 0.124 |
+| All tiles twice as tall | 375 | 3.5 | 6.5; 11.1 | 313 | 3,884 | 0.224 |
+| And backfill on all workers, with `coupled_share_ratio=64` | 374 | 4.0 | 6.4; 10.9 | 312 | 3,965 | 0.069 |
+| The same with three times the height | 408 | 12.2 | 5.2; 9.2 | 286 | 3,157 | 0.191 |
+| Tall, all workers, and plans at most every 2 s | 369 | 3.4 | 6.4; 10.8 | 305 | 3,685 | 0.068 |
+| Tall, all workers, and dearer moves | 383 | 6.2 | 6.2; 10.5 | 297 | 2,996 | 0.083 |
+| Tall, all workers, and dearer cuts | 376 | 4.9 | 6.2; 10.6 | 304 | 4,971 | 0.070 |
+| Tall, backfill limited by its lead, plans every 2 s | 374 | 4.3 | 6.3; 10.8 | 308 | 3,705 | 0.162 |
+| **Built**: the same, but tall only under 32 tiles. The interval of plans stayed at 0.5 s | **376** | 3.1 | 7.0; 11.3 | 317 | 4,370 | 0.101 |
+
+**Tall tiles gain 4 to 5%, and nothing else shows above the noise.** The limit on backfill now grows with its lead, which cuts the helpers' time by about a quarter against the fixed half.
+
+- **A tall tile lengthens the critical path.** All members have about 3,400 rounds, and one that spans sites needs a task and a token delay for each. With three times the height, the small forecasts ended at
+  212 s and the largest at 404 s. With active backups, all-tall tiles took 418 s and ordinary ones 419 s. Tall tiles under 32 took 373 s, and under 12 took 379 s, but those two runs also had the plans' new count of a backup's cores.
+  So large members keep ordinary tiles, which costs two runs nothing.
+- **Without verification, tall tiles lose**: 190 s for all and 189 s under 32 tiles, against 184 and 183 s. So only verified batches get them.
+- **Admission was not built.** By an estimate from the bytes above, running whole members in sequence saves under 2% of the cores on the measured machines. It also needs each member's work in advance, since a member that has
+  not started has few wet tiles and seems small.
+
+## Fast cores make large members late
+
+On **separate machines** with cores of twice the speed, the verified eighth took 254 s with two runs and 287 s with active backups, against a limit of 144 s. 15 and 23% of the cores idled. Half of the forecasts had ended
+by 159 and 141 s, and the nine largest ended after 219 and 240 s. When 208 cores are online, the pool could run a round of all members in about the time that one spanning member needs for its task and its token.
+
+These options reproduce the pattern, though not its whole size:
+
+    simulate_night --seed 61 --verify --round-stride 4 --task-slowdown 0.88 --stolen-fraction 0.075 --link-rtt-ms 16 --task-cpu-us 350 \
+        --message-cpu-us 40 --kernel-message-cpu-us 45 --kernel-kibibyte-cpu-us 3
+
+A stride does not scale the round trip, so it is given as four times the real one. The runs with active backups also had `max_backup_lag=1s` and `urgent_backup_age=500ms`.
+
+| **Simulated**, one run each | Active backups | Two runs |
+|---|---|---|
+| Unchanged | 247 s | 235 s |
+| `lead_exponent=0.5`, `coupled_share_ratio=64` | 241 | |
+| *Size lead*: a plan's target falls with the fourth root of its collection's size against a typical one | 234; 250 on a later main | |
+| The same with the power 0.4, and `coupled_share_ratio=64` | 243 | |
+| Size lead, and whole collections advance in proportion to their sizes | 251 | 231 |
+| Size lead, and tall tiles only under 8; with the row above too; no tall tiles | 243; 244; 249 | |
+| Size lead, and backfill yields until a spanning collection leads by 15% of its rounds | 251 | |
+
+**None of these is in the product.** The first 234 s looked like a gain of 5%, and did not repeat. In the unchanged run with active backups, the largest forecast lost 45 s in stalls of over 2 s, about half of
+them during the storm. I did not trace their causes. The last to end were usually the seventh to the thirteenth forecast, up to 28 s after the largest, while a third of the cores had no frame.
