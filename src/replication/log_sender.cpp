@@ -44,8 +44,9 @@ SendWindow::Transmitter LogSender::make_transmitter(Priority priority) {
 }
 
 void LogSender::send_open_request() {
-  context_.send_payload(follower_.site, context_.get_id(), Priority::kControl,
-                        OpenLog{stream_id_, context_.get_config().epoch, follower_, open_position_});
+  context_.send_payload(
+      follower_.site, context_.get_id(), Priority::kControl,
+      OpenLog{stream_id_, context_.get_config().epoch, follower_, open_position_, context_.get_crash_history()});
 }
 
 void LogSender::handle_opened(const LogOpened& opened) {

@@ -10,6 +10,7 @@
 
 #include "membership/view.h"
 #include "platform/storage.h"
+#include "replication/crash_rate_estimator.h"
 
 namespace neap::replication {
 
@@ -92,6 +93,7 @@ struct OpenLog {
   uint64_t epoch = 0;
   ProcessId follower;
   LogPosition position;
+  CrashHistory crash_history = {};  ///< Of the primary's site.
 };
 
 struct LogOpened {

@@ -200,6 +200,7 @@ void Replica::handle_open_request(const ProcessId& sender, const OpenLog& reques
       (receiver_ && request.stream_id < receiver_->get_stream_id())) {
     return;
   }
+  context_.merge_crash_history(request.crash_history);
   if (!receiver_ || request.stream_id > receiver_->get_stream_id()) {
     if (!store_.is_complete_at(request.position) && should_postpone_snapshot()) {
       return;  // The sender repeats the request.

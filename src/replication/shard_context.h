@@ -40,6 +40,12 @@ class ShardContext {
   Messenger& get_messenger() const { return site_.messenger; }
   LoanTable& get_loan_table() const { return *site_.loan_table; }
   double get_crash_rate() const { return site_.crash_rate_estimator.get_rate(site_.platform.loop.get_time()); }
+  CrashHistory get_crash_history() const {
+    return site_.crash_rate_estimator.get_history(site_.platform.loop.get_time());
+  }
+  void merge_crash_history(const CrashHistory& history) {
+    site_.crash_rate_estimator.merge_history(history, site_.platform.loop.get_time());
+  }
   uint64_t allocate_stream_id() { return ++site_.last_stream_id; }
 
   const ShardConfig& get_config() const { return config_; }
