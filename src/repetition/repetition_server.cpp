@@ -5,6 +5,7 @@
 #include "base/assert.h"
 #include "base/overloaded.h"
 #include "parameters/repetition.h"
+#include "program/run_role.h"
 #include "replication/shard.h"
 
 namespace neap {
@@ -24,6 +25,8 @@ constexpr Duration kProgramPollInterval = 1s;
 /// Only heartbeats and samples' programs need to be checked.
 constexpr Duration kSlowPollInterval = 1s;
 constexpr size_t kMaxOfferCount = 1024;
+/// A few are still worth running, since the next attempt may have resumed from a checkpoint of theirs.
+constexpr size_t kMaxSupersededSampleCount = 16;
 constexpr size_t kMaxRunTimeCount = 1024;
 constexpr size_t kMaxPassedClassCount = 256;
 constexpr size_t kMaxAuditBytes = size_t{256} << 20U;
@@ -220,6 +223,9 @@ void RepetitionServer::start_run(Runs::iterator entry, Start start) {
     return run.start->purpose == kArbitration ? complete_run(entry) : abandon_run(entry);
   }
   queue_run(entry);
+  if (run.start->purpose == kSample) {
+    drop_superseded_samples(run.start->attempt);
+  }
   drop_excess_audits();
 }
 
@@ -257,6 +263,17 @@ void RepetitionServer::queue_run(Runs::iterator entry) {
 bool RepetitionServer::is_waiting_audit(const Run& run) {
   return run.start && run.start->terms && run.start->purpose != kArbitration && !run.dispute &&
          (!run.group || run.group->is_queued());
+}
+
+void RepetitionServer::drop_superseded_samples(const AttemptId& attempt) {
+  if (runs_.size() > kMaxSupersededSampleCount) {
+    std::erase_if(runs_, [&attempt](const auto& entry) {
+      const Run& run = entry.second;
+      return is_waiting_audit(run) && run.start->purpose == kSample && run.start->attempt.program == attempt.program &&
+             run.start->attempt.number < attempt.number &&
+             get_run_role(run.start->attempt.number) == get_run_role(attempt.number);
+    });
+  }
 }
 
 void RepetitionServer::drop_excess_audits() {
@@ -452,7 +469,8 @@ void RepetitionServer::poll_runs() {
     const auto entry = next++;
     Run& run = entry->second;
     const bool is_queued_sample = run.group && run.start->purpose == kSample;  // It gets no heartbeats.
-    if ((!is_queued_sample && now - run.heartbeat_time > run.timeout) || (is_waiting_audit(run) && !may_audit())) {
+    if ((!is_queued_sample && now - run.heartbeat_time > run.timeout) ||
+        (is_waiting_audit(run) && (!may_audit() || context_.arbiter.is_obsolete(run.start->attempt)))) {
       abandon_run(entry);
     } else if (run.start && !run.group) {
       queue_run(entry);

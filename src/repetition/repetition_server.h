@@ -82,6 +82,8 @@ class RepetitionServer {
   /// Creates the run's group, unless a body is missing.
   void queue_run(Runs::iterator entry);
   static bool is_waiting_audit(const Run& run);
+  /// Keeps a backlog of samples of earlier attempts from displacing those of `attempt`.
+  void drop_superseded_samples(const AttemptId& attempt);
   void drop_excess_audits();
   void handle_outcome(Runs::iterator entry, RepetitionOutcome outcome);
   void complete_retry(Runs::iterator entry, RepetitionOutcome outcome);

@@ -62,10 +62,14 @@ Arbiter::Handle Arbiter::dispute_result(ClaimedResult claim, uint64_t local_dige
   return handlers;
 }
 
+bool Arbiter::is_obsolete(const AttemptId& attempt) const {
+  return std::ranges::count(discarded_attempts_, attempt) >= kMaxVerdictCountPerAttempt;
+}
+
 void Arbiter::open_next_dispute() {
   const Dispute& dispute = disputes_.front();
   const ClaimedResult& claim = dispute.claim;
-  if (std::ranges::count(discarded_attempts_, claim.attempt) >= kMaxVerdictCountPerAttempt) {
+  if (is_obsolete(claim.attempt)) {
     return remove_dispute(/*is_origin_right=*/false);
   }
   const Duration verdict_timeout = 3 * compute_arbitration_timeout(Duration(claim.task.run_time_ns));

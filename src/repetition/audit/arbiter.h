@@ -32,6 +32,8 @@ class Arbiter final : public ResultChecker, private RemoteRepetition::Listener {
   Handle confirm_result(ClaimedResult claim, std::function<void(uint64_t digest)> on_done) override;
   Handle dispute_result(ClaimedResult claim, uint64_t local_digest, std::function<void()> on_saved,
                         std::function<void(bool is_origin_right)> on_verdict) override;
+  /// Returns whether further audits of `attempt` would only delay those of others.
+  bool is_obsolete(const AttemptId& attempt) const;
 
  private:
   struct Handlers {
