@@ -1,6 +1,6 @@
 # One service that runs a task again
 
-This is a design, checked against the code of 0.8.0. It is not built.
+The first sections are the design, as it was written before the work. [What was built](#what-was-built) differs from it in places.
 
 ## Problem
 
@@ -109,10 +109,76 @@ Each step leaves the tests passing and deletes what it replaces.
 
 The estimate is 2,600 lines with backups, against 4,500 without them.
 
-## Invariants to assert
+## What was built
 
-- A task's effects commit only at its origin, and only once. Only a retry's result can commit.
-- An obligation is erased only after a completion with its digest from a site other than its origin, after its dispute is saved, or
-  for one of the documented exemptions.
-- Each reference of a queued repetition is to a record, to a loan, or to the output of a repetition that precedes it.
-- A mismatch is disputed only if the digests of the inputs are equal.
+Steps 1 to 5 and 7. `repetition/repetition_service.h` has the overview and the invariants.
+
+| Mechanism | Before | After |
+|---|---|---|
+| Input types | 3: `LoggedTask`, `TaskDescription`, `RepeatableTask` | 1 encoding, `TaskInputs`. The last two remain as thin wrappers, one of them because durable shards store it |
+| Result comparisons | 2 | 1 |
+| Classes that submit a repetition and answer its accesses | 3 | 1 |
+| Queues | 4 | 1, and the server's table of runs that await bodies |
+| Module fetchers; ranges of task ids | 3; 3 | 1; 2 |
+| Protocols; message types | 2; 18 | 1; 10 |
+| Executor decorators under the dispatcher | 4 | 2 |
+| Purposes | 7 | 8 |
+| **Lines** of these directories and of the replay | **4,400** | **5,200** |
+
+**The lines went up, where the estimate was 2,600.** That estimate assumed that the rules would merge with the mechanisms, and they did not. Each
+purpose keeps its own rules for when to start, where to go and when to give up, and a test bounds the cost of nearly every rule. What merged was about
+a third of the old code, and the interfaces between the new parts cost more than that saved. Active backups, `ResultChecker` and the longer
+headers are in the new figure too. Step 6 would remove about 200 lines of `RequiredAudits`. It was not attempted, because the log was being rewritten for
+active backups at the same time, and durable shards have no log.
+
+Differences from the design:
+
+- **The layer is below `execution`,** since replays and followers create their own `RepetitionGroup`s.
+- **A logged task's digest, origin and run time are in its key.** A record with references cannot be decoded before its bodies arrive.
+- **The placer has no policy.** It keeps offers, heartbeats and fragments. Retries, audits and the arbiter choose their own sites and times.
+- **A backup's repetition is retried like a frame's task,** away from its origin. So a backup with broken or no workers still makes progress.
+- **`AuditQuery` became a class on the offer.** A site that has passed an audit of the same origin, microthread and effects answers at once.
+
+### Three long audits
+
+Three tasks of 8 s on three sites took 24 s. The tasks end at slightly different times, and an offer went to a further site after 50 ms. So the first
+two sites took each other's audits, and the third audit had no free site. A site other than the successor now waits for the task's run time, or an
+eighth of it once the program waits. **Simulated**, three and five sites take under 18 s in 24 of 24 cases.
+
+What failed:
+
+- **A wait of an eighth from the start** passed the simulation and gained nothing on one host: 20 to 23 s against 20 to 22 s. There the third task
+  had started 2 s late.
+- **The audit of a retried task carried the age of the overdue run,** 720 s for a task of 180 s. The slow site then took itself for fast, and accepted it.
+- **A server accepted a second long audit** between a `Start` and the next dispatch.
+- **The answer to a late heartbeat overtook a `Completion`** when it had another priority, in either direction. All messages of a run now have one.
+- **Preempted audits postponed samples for ever,** since each one restarted the samples' delay. A slow site was found after 33 s instead of 11 s.
+
+With one slow site among four and nine tasks of 2 s, 4 of 64 simulated placements still cost one more task time. Avoiding that needs a view of all audits.
+
+### Speeds from backups
+
+A backup sums both run times of its primary's tasks, and gives each site a sample for `SpeedEstimator` after 8 s. The view publishes the class of that
+estimate, and the ring of backups is sorted by it. **Simulated**: `simulate_night --verify --set use_active_backups=1 --round-stride 4 --sites 26 --cell-fraction 0.5`, one run each.
+
+| Speeds | Without the samples | With them |
+|---|---|---|
+| 1 to 2, seed 1 | 381 s, 78.5 GB | 365 s, 87.2 GB |
+| 1 to 2, seed 2 | 376 s, 79.8 GB | 359 s, 80.7 GB |
+| Equal | 336 s, 65.2 GB | 337 s, 68.6 GB |
+
+`SpeedSampler` and the slowness score remain, since programs without an active backup still need them. A run that a second run verifies draws
+an eighth of the samples, which made the simulated slow-site cases 1% faster and found the slow site as early.
+
+### Two failures that the rewrite exposed
+
+- **A restarted site flushed too seldom.** Each process estimated the crash rate from its own views, so one that had just restarted had seen no crash. When
+  it failed again, its log had 1,600 tasks where other sites had 700. `OpenLog` now carries the primary's history, which a much younger process adopts. The
+  third stall of `MemberStall.RepeatedCrashesShortenTheReplay` fell from 10.4 to 4.6 s, **simulated**. The replay itself used 6.3 to 6.5 of 7 cores, as before.
+- **Samples of discarded attempts filled the auditors' queues** for up to 17 s, and the next attempt's samples were dropped meanwhile. A backlog of them now goes first.
+
+### Healthy sites
+
+A site may now be slow for as long as it has worked well, up to 3 s, before it suspends itself. With six sites that each in turn get a tenth of their core for 2.5 s,
+**simulated**, the suspensions fell from 3 to 6 to none, and the run time from 54 to 61 s to 44 to 45 s. A fixed 3 s for every site failed the two
+tests that a new slow site be suspended within 4 s. So a site without a record is judged as before.

@@ -12,5 +12,5 @@
 These causes were shown in the simulator or read from the code. No night on separate machines has been run since.
 The speed that plans use still doubles each minute without anchors, so that a repaired site gets work again.
 
-**Status.** Open. Equal sites of an overloaded host are still suspended: 52 times in a [night](../night-correctness.md) of 52 sites on 8 cores that other tests
+**Status.** Open. A site with a good record now [tolerates 3 s of slowness](../repetition-service.md#healthy-sites), and one without does not. Before that, equal sites of an overloaded host were suspended 52 times in a [night](../night-correctness.md) of 52 sites on 8 cores that other tests
 also used. Samples that are drawn by run time find a preempted site sooner than before.
