@@ -50,7 +50,8 @@ Servers spill what their memory cannot hold, so a program that does not fit is s
 | Each program reacts to the shards' sizes in the view, after a delay by deadline | Sizes lag by the time to load a checkpoint, so all would resume together. Small shards and logged items have no size there |
 | **Large programs publish their deadline and size in the view** | Chosen: each shard computes the same answer |
 
-The first program always runs, and suspensions begin only during a drain. Otherwise a pool that spills by design would run its programs one at a time. A running program may await a named item from a suspended one, so
+The first program always runs, and suspensions begin only during a drain or when the pool loses memory. (The first version needed the drain to outlast the final checkpoint, and so
+suspended nothing when four real desktops left within 4 s.) Otherwise a pool that spills by design would run its programs one at a time. A running program may await a named item from a suspended one, so
 after ten minutes without a task it no longer holds the others back.
 
 ## Overloaded voters

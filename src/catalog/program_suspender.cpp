@@ -18,6 +18,10 @@ bool differs_much(const ProgramDemand& published, const ProgramDemand& demand) {
   return published.is_waiting != demand.is_waiting || 8 * (max_bytes - min_bytes) > max_bytes;
 }
 
+bool must_wait(const MemoryBudget& budget) {
+  return !budget.does_program_fit() && (budget.is_draining || !budget.are_earlier_programs_waiting);
+}
+
 }  // namespace
 
 ProgramSuspender::ProgramSuspender(const CheckpointServices& services, const RunHost& host, const ProgramRecord& record,
@@ -38,13 +42,7 @@ MemoryBudget ProgramSuspender::compute_budget() const {
   return compute_memory_budget(services_.get_view(), record_.id, services_.platform.loop.get_unix_time_ms());
 }
 
-bool ProgramSuspender::is_suspended() const {
-  if (!host_.is_queued()) {
-    return false;
-  }
-  const MemoryBudget budget = compute_budget();
-  return !budget.does_program_fit() && (budget.is_draining || !budget.are_earlier_programs_waiting);
-}
+bool ProgramSuspender::is_suspended() const { return host_.is_queued() && must_wait(compute_budget()); }
 
 std::string ProgramSuspender::describe_wait() const {
   if (!is_suspended()) {
@@ -66,7 +64,10 @@ void ProgramSuspender::handle_tick() {
   }
   queue_end_time_ = host_.is_queued() ? services_.get_time() : queue_end_time_;
   publish_demand();
-  if (!host_.is_queued() && compute_budget().needs_suspension()) {
+  const MemoryBudget budget = compute_budget();
+  // An unannounced drain can end before the final checkpoint does, or between two ticks.
+  const bool has_lost_memory = budget.available_bytes < std::exchange(available_bytes_, budget.available_bytes);
+  if (!host_.is_queued() && must_wait(budget) && (budget.is_draining || has_lost_memory || last_ordinary_cut_number_)) {
     advance_suspension();
   } else {
     last_ordinary_cut_number_.reset();

@@ -1,7 +1,7 @@
 // Suspends a program for which the sites that remain after a drain have no memory (membership/memory_budget.h).
 //
 // 1. A large program publishes its deadline and the size of its last checkpoints in the view.
-// 2. If it does not fit during a drain, each of its runs takes a *final checkpoint*.
+// 2. If it does not fit during a drain, or once the pool has lost memory, each run takes a *final checkpoint*.
 // 3. Once a site that stays has synced each part of these, the program returns to the ProgramQueue and its attempts
 //    end, which frees its state. The tasks since the cut run again later.
 // 4. The queue admits it when it fits, or after the drain if all programs before it wait. Its runs then load their
@@ -45,6 +45,7 @@ class ProgramSuspender {
   /// Set during steps 2 and 3, to the number of the last cut before them.
   std::optional<uint64_t> last_ordinary_cut_number_;
   TimePoint queue_end_time_ = services_.get_time();  ///< The last tick at which the program was queued.
+  uint64_t available_bytes_ = 0;                     ///< At the last tick.
   std::optional<ReplaceProgramDemand> last_proposal_;
   Timer tick_timer_{services_.platform.loop};
 };

@@ -34,25 +34,32 @@ class ProgramSuspension : public testing::TestWithParam<uint64_t> {
     return submission;
   }
 
-  /// Returns once the desktops have exited. The second program has the earliest deadline, and the first the latest.
-  void drain_desktops() {
-    const int64_t now_unix_ms = fixture.cluster.get_simulator().get_unix_time_ms();
+  /// The second program has the earliest deadline, and the first the latest.
+  void submit_programs() {
     for (const int64_t hour_count : {3, 1, 2}) {
       programs.push_back(
-          fixture.client.submit_program(make_submission(now_unix_ms + hour_count * 3'600'000, GetParam() % 2 == 1)));
+          fixture.client.submit_program(make_submission(start_unix_ms + hour_count * 3'600'000, GetParam() % 2 == 1)));
     }
-    for (size_t index = kServerCount; index < kSiteCount; ++index) {
-      fixture.cluster.get_site(index).set_leave_time(now_unix_ms + 120'000);
-    }
-    fixture.run_for(90s);
-    EXPECT_EQ(list_suspensions(), (std::vector{false, false, false}));
-    fixture.run_for(30s);
+  }
+
+  void stop_desktops() {
     for (size_t index = kServerCount; index < kSiteCount; ++index) {
       fixture.cluster.stop_site(index);
     }
     for (size_t index = kServerCount; index < kSiteCount; ++index) {
       ASSERT_TRUE(fixture.cluster.wait_until_exited(index, 3s));
     }
+  }
+
+  void drain_desktops() {
+    submit_programs();
+    for (size_t index = kServerCount; index < kSiteCount; ++index) {
+      fixture.cluster.get_site(index).set_leave_time(start_unix_ms + 120'000);
+    }
+    fixture.run_for(90s);
+    EXPECT_EQ(list_suspensions(), (std::vector{false, false, false}));
+    fixture.run_for(30s);
+    stop_desktops();
   }
 
   std::vector<bool> list_suspensions() {
@@ -76,6 +83,7 @@ class ProgramSuspension : public testing::TestWithParam<uint64_t> {
 
   CheckpointFixture fixture{make_options(GetParam())};
   std::vector<ProgramUid> programs;
+  int64_t start_unix_ms = fixture.cluster.get_simulator().get_unix_time_ms();
 };
 
 TEST_P(ProgramSuspension, FreesTheLaterProgramsAndResumesThemInOrder) {
@@ -100,6 +108,15 @@ TEST_P(ProgramSuspension, OutlastsAServerAndEndsWhenSitesJoin) {
   }
   fixture.run_for(10s);
   EXPECT_EQ(list_suspensions(), (std::vector{false, false, false}));
+  expect_undisturbed_results();
+}
+
+TEST_P(ProgramSuspension, FollowsADrainThatEndsBeforeTheFinalCheckpoint) {
+  submit_programs();
+  fixture.run_for(30s);
+  stop_desktops();
+  fixture.run_for(10s);
+  EXPECT_EQ(list_suspensions(), (std::vector{true, false, true}));
   expect_undisturbed_results();
 }
 
