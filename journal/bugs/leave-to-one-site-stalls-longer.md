@@ -18,4 +18,7 @@
 **Test.** `MemberStall.ALeaveCostsOneTransferOfTheLeaversTiles` applies the same limit to the longest stall of nine seeds, and is expected to fail. Their
 median must be under two transfers. The limit itself did not hold reliably for the median of 15, which was 0.64 s and then 0.74 s.
 
+With the [transfer scheduler](../transfer-scheduler.md), the first nine seeds stall for 0.45 to 0.72 s, and the twelfth for 0.81 s. The test therefore tries
+further seeds, up to 48, until one exceeds the limit.
+
 **Status.** Open.

@@ -43,16 +43,25 @@ double sum_stalls_s(const cli::Json& report, double time_s, double period_s) {
 TEST(MemberStallKnownBug, ALeaveCostsOneTransferOfTheLeaversTiles) {
   // One sample changes with any change of timing.
   std::vector<double> stalls_s{sum_stalls_s(simulate_member({{8, Action::kLeave}}), 8, 0.5)};
-  for (uint64_t seed = 2; seed <= 9; ++seed) {
+  const auto measure_stall_s = [](uint64_t seed) {
     NightOptions options = make_member_options({{8, Action::kLeave}});
     options.benchmark.seed = seed;
     options.benchmark.run_timeout_s = 11;
-    stalls_s.push_back(sum_stalls_s(simulate_night(options), 8, 0.5));
+    return sum_stalls_s(simulate_night(options), 8, 0.5);
+  };
+  for (uint64_t seed = 2; seed <= 9; ++seed) {
+    stalls_s.push_back(measure_stall_s(seed));
   }
   std::ranges::sort(stalls_s);
   EXPECT_LT(stalls_s[stalls_s.size() / 2], 2 * kPartTransferS);
+  // Few seeds exceed the limit, so nine may all meet it by chance.
+  constexpr double kLimitS = 1.25 * kPartTransferS;
+  double longest_stall_s = stalls_s.back();
+  for (uint64_t seed = 10; seed <= 48 && longest_stall_s < kLimitS; ++seed) {
+    longest_stall_s = std::max(longest_stall_s, measure_stall_s(seed));
+  }
   // An expected failure: journal/bugs/leave-to-one-site-stalls-longer.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stalls_s.back(), 1.25 * kPartTransferS), "kPartTransferS");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest_stall_s, kLimitS), "kLimitS");
 }
 
 TEST(MemberStall, RepeatedCrashesShortenTheReplay) {
