@@ -184,3 +184,8 @@ A stride does not scale the round trip, so it is given as four times the real on
 
 **None of these is in the product.** The first 234 s looked like a gain of 5%, and did not repeat. In the unchanged run with active backups, the largest forecast lost 45 s in stalls of over 2 s, about half of
 them during the storm. I did not trace their causes. The last to end were usually the seventh to the thirteenth forecast, up to 28 s after the largest, while a third of the cores had no frame.
+
+One more simulation with two runs and debug logs shows where the largest forecast falls behind. From 40 to 80 s, while its parts grew from 10 to 19 over both runs, it advanced from 15 to 21% of its rounds.
+The fourth went from 11 to 36%. Over the night the largest had 101 accepted plans, whose predicted stalls add up to 71 s for its two runs. So an earlier target probably fails because it adds plans. The next thing to
+try is a growth that stalls less: fewer and larger steps during a storm, or a transfer of the bodies while the anchors still run. That simulation ended all forecasts within 222 s with under 5% idle until then, so it
+understates the real pool, whose hosts lost 0 to 20% to the hypervisor.
