@@ -30,9 +30,15 @@ const StoredObject* OutputRepairer::find_block(const ProgramUid& program, const 
 
 bool OutputRepairer::has_named_block(const ProgramState& state, SiteId holder, const BlockId& root) const {
   const auto report = state.reports.find(holder);
-  return report != state.reports.end() && report->second.roots.contains(root) &&
+  return report != state.reports.end() && !is_unchecked(state, holder) && report->second.roots.contains(root) &&
          services_.get_time() - report->second.time <=
              kReportLifetimeFactor * services_.get_intervals().retention_query_interval;
+}
+
+bool OutputRepairer::is_unchecked(const ProgramState& state, SiteId holder) const {
+  const auto entry = state.checked_processes.find(holder);
+  return entry != state.checked_processes.end() && services_.get_view().is_site_live(holder) &&
+         !services_.get_view().has_process(entry->second);
 }
 
 bool OutputRepairer::lacks_copies(const StoredObject& block) const {
@@ -68,6 +74,17 @@ void OutputRepairer::retain_blocks(const ProgramUid& program, SiteId holder, con
     return;
   }
   ProgramState& state = states_[program];
+  if (is_unchecked(state, holder)) {
+    for (const StoredObject& block : output.list_blocks()) {
+      if (std::vector<SiteId> holders = block.holders; !roots.contains(block.root) && std::erase(holders, holder) > 0) {
+        output.set_block_holders(block.root, std::move(holders));
+        schedule_scan();
+      }
+    }
+  }
+  if (const SiteInfo* info = services_.get_view().find_site(holder)) {
+    state.checked_processes[holder] = info->process;
+  }
   HolderReport& report = state.reports[holder] = {services_.get_time()};
   for (const BlockId& root : roots) {
     const StoredObject* block = output.find_block(root);
@@ -126,8 +143,12 @@ bool OutputRepairer::awaits_copies() const {
     const auto state = states_.find(entry.first);
     return entry.second.has_ended() &&
            std::ranges::any_of(entry.second.get_output().list_blocks(), [&](const StoredObject& block) {
-             return lacks_copies(block) && block.count_live_holders(services_.get_view()) > 0 &&
-                    (state == states_.end() || !state->second.failure_times.contains(block.root));
+             if (state == states_.end()) {
+               return last_scan_time_ == TimePoint::min() || lacks_copies(block);
+             }
+             return (lacks_copies(block) && block.count_live_holders(services_.get_view()) > 0 &&
+                     !state->second.failure_times.contains(block.root)) ||
+                    std::ranges::any_of(block.holders, [&](SiteId site) { return is_unchecked(state->second, site); });
            });
   });
 }
@@ -143,7 +164,8 @@ void OutputRepairer::schedule_scan() {
 }
 
 void OutputRepairer::scan_programs() {
-  const TimePoint now = last_scan_time_ = services_.get_time();
+  const TimePoint now = services_.get_time();
+  const bool is_first_scan = std::exchange(last_scan_time_, now) == TimePoint::min();
   const CheckpointIntervals intervals = services_.get_intervals();
   std::erase_if(states_, [this](const auto& entry) {
     return !programs_.contains(entry.first) || programs_.at(entry.first).get_output().list_blocks().empty();
@@ -155,6 +177,12 @@ void OutputRepairer::scan_programs() {
       continue;
     }
     ProgramState& state = states_[program];
+    for (const StoredObject& block : output.list_blocks()) {
+      for (const SiteId holder : block.holders) {
+        const SiteInfo* info = is_first_scan ? nullptr : services_.get_view().find_site(holder);
+        state.checked_processes.try_emplace(holder, info == nullptr ? ProcessId() : info->process);
+      }
+    }
     remove_empty_holders(state, output);
     if (coordinator.has_ended()) {
       state.end_time = state.end_time.value_or(now);

@@ -2,6 +2,8 @@
 //
 // - Each holder names its blocks in a RetentionQuery every few seconds. That adds a site to which a leaver has handed a
 //   block. A listed holder that is live and does not name the block has lost it, for example with an old disk.
+// - A holder that has restarted may have an old disk, and after a failover any may have. Until it has named its blocks
+//   again, their results count as under-replicated.
 // - A block that lacks a site, host or zone gets a further copy at once. Some time after its program's end, it also
 // gets
 //   copies on three always-on sites, if the pool has them.
@@ -40,6 +42,8 @@ class OutputRepairer {
   /// It is soft state.
   struct ProgramState {
     std::map<SiteId, HolderReport> reports;
+    /// The process of each holder that is known to have the blocks for which the site is listed, if there is one.
+    std::map<SiteId, ProcessId> checked_processes;
     /// Since when each live holder has failed to name a block.
     std::map<std::pair<BlockId, SiteId>, TimePoint> omission_times;
     std::map<BlockId, TimePoint> failure_times;  ///< Of the last repair, unless one has succeeded since.
@@ -59,6 +63,8 @@ class OutputRepairer {
 
   const StoredObject* find_block(const ProgramUid& program, const BlockId& root) const;
   bool has_named_block(const ProgramState& state, SiteId holder, const BlockId& root) const;
+  /// Returns whether `holder` is live, and may have restarted since it last named its blocks.
+  bool is_unchecked(const ProgramState& state, SiteId holder) const;
   bool lacks_copies(const StoredObject& block) const;
   /// Returns nothing if `block` needs no further copy, or cannot get one.
   std::optional<checkpoint::ExtraCopy> plan_copy(const ProgramUid& program, const StoredObject& block) const;

@@ -270,6 +270,11 @@ void ProgramCoordinator::close_program(Outcome outcome, bool is_confirmed) {
   const bool has_succeeded = outcome.phase == ProgramPhase::kSucceeded;
   NEAP_ASSERT(!has_succeeded || runs_.front().has_finished());
   NEAP_ASSERT(!has_succeeded || is_confirmed || !verifier_ || record_.verification->is_optional);
+  if (has_succeeded && std::ranges::any_of(get_output().list_blocks(), [this](const StoredObject& block) {
+        return block.count_live_holders(context_.membership.get_view()) == 0;
+      })) {
+    return;  // The OutputRepairer calls handle_output_copies() once a holder is back, or else handle_lost_output().
+  }
   record_.final_counts = compute_counts(has_succeeded);
   if (has_succeeded && !is_confirmed) {
     record_.output_sites = record_.runs.front().task_sites.sites;

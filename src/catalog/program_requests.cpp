@@ -93,6 +93,11 @@ catalog::Explanation ProgramCoordinator::make_explanation(const PendingRequest& 
   if (verifier_ && record_.state == ProgramState::kRunning) {
     waits.push_back(verifier_->describe_wait());
   }
+  if (record_.state == ProgramState::kRunning && std::ranges::all_of(record_.runs, [](const RunRecord& run) {
+        return run.state == RunState::kFinished && run.disputes.empty();
+      })) {
+    waits.emplace_back("the program has ended, and its outcome waits for a site that has a block of its output");
+  }
   catalog::Explanation explanation =
       build_explanation(context_.membership.get_view(), get_status(), participants, empty_shards, request.details,
                         record_.state == ProgramState::kClosing);

@@ -79,6 +79,8 @@ bool ProgramCoordinator::awaits_output_copies() {
 void ProgramCoordinator::handle_output_copies() {
   if (record_.state == ProgramState::kClosing) {
     publish_outcome();
+  } else if (record_.state == ProgramState::kRunning && runs_.front().has_finished()) {
+    handle_run_result();
   }
 }
 

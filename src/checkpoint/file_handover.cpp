@@ -1,6 +1,7 @@
 #include "checkpoint/file_handover.h"
 
 #include "checkpoint/intervals.h"
+#include "checkpoint/result_label.h"
 #include "membership/program_homes.h"
 #include "parameters/checkpoints.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kMaxOptionalTime = std::chrono::seconds(2);
 constexpr Duration kReplicaCopyTime = std::chrono::seconds(1);
 /// The shards get their new targets in the view that shows the leave.
 constexpr Duration kMaxViewDelay = std::chrono::milliseconds(500);
+constexpr size_t kMinResultCopyCount = 2;
 
 size_t count_active_sites(const View& view) {
   return std::ranges::count_if(view.sites, [&view](const auto& entry) { return is_site_active(view, entry.first); });
@@ -71,6 +73,15 @@ std::vector<FileHandover::DueObject> FileHandover::list_due_objects(const std::m
                });
       };
       object.has_active_holder = has_holder(is_site_active);
+      if (is_result_block(info.label)) {
+        // No single crash may lose it after the leave.
+        const size_t copy_count = std::ranges::count_if(
+            info.holders, [&](SiteId site) { return site != local_site && is_site_active(view, site); });
+        object.has_active_holder = is_home_live && copy_count >= kMinResultCopyCount;
+        object.is_required = !object.has_active_holder;
+        object.is_lasting = true;
+        continue;
+      }
       object.is_required = !object.has_active_holder && !has_holder(is_live_replica_site);
       object.is_lasting = retention.lasting_roots.contains(root) || is_unchanged(files, object);
       // The copy would delay the checkpoint that is about to make it obsolete, or the one of which it is a part.

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "checkpoint/result_label.h"
 
 namespace neap::checkpoint {
 namespace {
@@ -89,6 +90,11 @@ void ProgramFiles::record_holders(const HolderNotice& notice) {
 std::map<BlockId, ProgramFiles::ObjectInfo> ProgramFiles::list_objects() const {
   std::map<BlockId, ObjectInfo> infos;
   for (const auto& [key, object] : objects_) {
+    // The catalog shard then repairs it. Its other files stay, since each holder may have lost a different one.
+    const auto is_present = [this](const BlockId& block) { return has_block(block); };
+    if (is_result_block({key.first}) && !(is_present(key.second) && std::ranges::all_of(object.blocks, is_present))) {
+      continue;
+    }
     ObjectInfo& info = infos[key.second] = {{key.first, object.is_manifest}, 0, object.replica_range, object.holders};
     for (const BlockId& block : object.blocks) {
       info.byte_count += block.byte_count;

@@ -17,7 +17,7 @@
 //   {index, execution, part}    The files of a run. An execution that only confirms another emits none.
 //   {index, "outcome"}          Its RunOutcome.
 //
-// Up to release 0.7.0, a run had the key {index} for each of its parts, and {index, "end"} with its RunEnd.
+// In disk format 8, a run had the key {index} for each of its parts, and {index, "end"} with its RunEnd.
 #pragma once
 
 #include <neap/value.h>
@@ -128,8 +128,8 @@ struct Reply {
     kPartRequest,  ///< `data` is a digest.
     kOutputPart,
     kEnd,        ///< `data` is an encoded Execution.
-    kDeclined,   ///< The request avoids this site.
     kSiteError,  ///< This site cannot run the command. `data` says why.
+    kDeclined,   ///< The request avoids this site.
   };
 
   Kind kind = Kind::kEnd;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
+#include "checkpoint/result_label.h"
 #include "execution/damage_handler.h"
 #include "memory/record_key.h"
 #include "parameters/output.h"
@@ -10,6 +11,8 @@
 
 namespace neap {
 namespace {
+
+static_assert(checkpoint::is_result_block({kResultBlockNumber}));
 
 constexpr char kKeyByte = 'O';
 /// The index entry of a value must be much smaller than the value. By default, this gives values of 256 bytes.

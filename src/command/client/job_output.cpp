@@ -29,12 +29,16 @@ void JobReader::read_runs(Client& client, const ProgramInfo& program, JobOutputH
     file_ = {};
   };
   if (program.state == ProgramInfo::State::kSucceeded) {
-    cursor_.empty() ? client.read_output(program_id_, on_output)
-                    : client.read_early_output(program_id_, cursor_, on_output, on_restart);
+    is_reading_in_order_ = cursor_.empty() || needs_key_order_;
+    is_reading_in_order_ ? client.read_output(program_id_, on_output)
+                         : client.read_early_output(program_id_, cursor_, on_output, on_restart);
+    if (needs_key_order_ && !is_reading_in_order_) {
+      return read_runs(client, program, handler);
+    }
     if (!has_fingerprint_) {
       reject_program();
     }
-  } else if (program.state == ProgramInfo::State::kRunning) {
+  } else if (program.state == ProgramInfo::State::kRunning && !needs_key_order_) {
     try {
       client.read_early_output(program_id_, cursor_, on_output, on_restart);
     } catch (const ClientError&) {
@@ -79,7 +83,10 @@ void JobReader::add_value(std::string_view key, std::string_view value, const Pr
     }
   } else if (fields.back() == "outcome") {
     pending_runs_[index].outcome = decode_value<RunOutcome>(value);
-  } else if (has_fingerprint_ && fields.size() == 1) {  // This and the next are the keys of release 0.7.0.
+  } else if (!is_reading_in_order_) {
+    needs_key_order_ = true;
+    return;
+  } else if (has_fingerprint_ && fields.size() == 1) {  // This and the next are the keys of disk format 8.
     return handler.handle_part(index, value);
   } else if (has_fingerprint_ && fields.back() == "end") {
     return handler.handle_end(index, decode_value<RunEnd>(value), program.is_verified);

@@ -52,6 +52,8 @@ class JobReader {
   std::string program_id_;
   std::string cursor_;
   bool has_fingerprint_ = false;
+  bool is_reading_in_order_ = false;
+  bool needs_key_order_ = false;  ///< The values of disk format 8 do not name their order.
   uint64_t run_count_ = 0;
   std::map<uint64_t, PendingRun> pending_runs_;
   std::set<uint64_t> passed_indexes_;

@@ -205,11 +205,30 @@ class Runner {
   std::optional<CachedImage> image_;
 };
 
+/// An upgrade restarts an unfinished job with the module of its submission, which has shorter messages.
+std::optional<RunRequest> decode_format8_request(std::string_view message) try {
+  RunRequest request;
+  Command& command = request.command;
+  using Strings = std::vector<std::string>;
+  std::tie(command.arguments, command.environment, command.output_patterns, command.image, command.files,
+           command.timeout_ms, command.is_checked, request.run) =
+      decode_value<std::tuple<Strings, Strings, Strings, TreeDigests, TreeDigests, uint64_t, bool, Run>>(message);
+  request.checksum = compute_run_checksum(compute_digest(encode_value(command)), request.run);
+  return request;
+} catch (const std::logic_error&) {
+  return std::nullopt;
+}
+
 /// Throws once the worker has ended.
 [[noreturn]] void serve_requests(Runner& runner) {
   while (true) {
-    const auto request = decode_value<RunRequest>(receive_message());
+    const std::string message = receive_message();
     try {
+      if (const std::optional<RunRequest> old_request = decode_format8_request(message)) {
+        send_reply(Reply::Kind::kEnd, encode_value(runner.serve_request(*old_request).value().end));
+        continue;
+      }
+      const auto request = decode_value<RunRequest>(message);
       const std::optional<Execution> execution = runner.serve_request(request);
       execution ? send_reply(Reply::Kind::kEnd, encode_value(*execution)) : send_reply(Reply::Kind::kDeclined, "");
     } catch (const std::runtime_error& error) {

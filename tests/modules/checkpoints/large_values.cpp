@@ -1,5 +1,6 @@
 // Independent chains of tasks. Each step emits a long value and a short one under the key {step, chain}, so the keys of
-// all sites interleave. Arguments: chain count, step count, bytes of a long value.
+// all sites interleave. Arguments: chain count, step count, bytes of a long value, and optionally the steps of a
+// further chain with no output.
 #include <neap/neap.h>
 
 namespace {
@@ -16,9 +17,18 @@ void run_step(neap::Context& context, uint64_t chain, uint64_t step, uint64_t st
   }
 }
 
+void run_silent_step(neap::Context& context, uint64_t remaining_count) {
+  if (remaining_count > 0) {
+    context.spawn<run_silent_step>(remaining_count - 1);
+  }
+}
+
 }  // namespace
 
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
+  if (const uint64_t step_count = arguments.get(3, uint64_t{0}); step_count > 0) {
+    context.spawn<run_silent_step>(step_count);
+  }
   for (uint64_t chain = 0; chain < arguments.get<uint64_t>(0); ++chain) {
     context.spawn<run_step>(chain, uint64_t{0}, arguments.get<uint64_t>(1), arguments.get<uint64_t>(2));
   }

@@ -192,6 +192,19 @@ TEST(ResultBlock, IsStoredAgainIfAHolderReturnsWithoutItsFiles) {
   pool.expect_three_copies();
 }
 
+TEST(ResultBlock, OutlivesOldDisksThatFollowAHealthyStatus) {
+  ResultBlocks pool(3);
+  pool.run_values(3);
+  for (const size_t index : {0, 1, 2}) {
+    pool.cut_power({index});
+    pool.cluster.get_host(index).get_disk().files.clear();
+    pool.restart_sites({index});
+    pool.wait_until_replicated();
+    pool.expect_three_copies();
+  }
+  pool.expect_output();
+}
+
 TEST(ResultBlock, CountsOnceIfItsSiteCrashesAtAnyStep) {
   for (const char* fault_point : {"output.upload_started", "checkpoint.object_synced", "output.index_sent"}) {
     for (size_t index = 0; index < 4; ++index) {
@@ -257,6 +270,74 @@ TEST(ResultBlock, IsRecomputedIfAllItsCopiesAreLostDuringTheRun) {
   }
   pool.expect_output();
   EXPECT_GT(pool.count_fault_point("output.block_lost"), 0);
+}
+
+TEST(ResultBlock, HasTwoCopiesOnceAllDesktopsHaveLeftOverSlowLinks) {
+  ResultBlocks pool(8, 3);
+  pool.run_values(16);
+  for (size_t index = 0; index < 8; ++index) {
+    HostOptions options = pool.cluster.get_host(index).get_options();
+    options.link_mbit = 4;
+    pool.cluster.get_host(index).set_options(options);
+  }
+  const size_t block_count = pool.list_block_holders().size();
+  for (size_t index = 3; index < 8; ++index) {
+    pool.cluster.stop_site(index);
+  }
+  for (size_t index = 3; index < 8; ++index) {
+    ASSERT_TRUE(pool.cluster.wait_until_exited(index));
+  }
+  EXPECT_EQ(pool.list_block_holders().size(), block_count);
+  EXPECT_THAT(pool.list_block_holders(), Each(testing::Pair(testing::_, testing::SizeIs(testing::Ge(2)))));
+}
+
+TEST(ResultBlock, IsStoredAgainOnceAReadHasFoundItsFilesMissing) {
+  ResultBlocks pool(3);
+  pool.run_values(3);
+  pool.run_for(11s);
+  const uint64_t byte_count = pool.count_file_bytes();
+  for (const size_t index : {0, 1}) {
+    std::erase_if(pool.cluster.get_host(index).get_disk().files, [](const auto& file) {
+      return file.second.size() == kValueBytes && !file.first.starts_with(kCacheFilePrefix);
+    });
+  }
+  // A site reads its own copy first.
+  for (const size_t index : {0, 1}) {
+    SimulatedClient& client = pool.cluster.add_client({index});
+    for (const auto& block : client.run_request<catalog::OutputPage>(catalog::GetOutput{pool.program}).blocks) {
+      SimulatedClient& reader = pool.cluster.add_client({index});
+      reader.run_request<ResultBlock>(catalog::GetResultBlock{pool.program, block.object, 1});
+    }
+  }
+  pool.run_for(1min);
+  EXPECT_EQ(pool.count_file_bytes(), byte_count);
+}
+
+TEST(ResultBlock, WithNoLiveHolderKeepsItsProgramFromSucceeding) {
+  for (const bool do_holders_return : {false, true}) {
+    SCOPED_TRACE(do_holders_return);
+    ResultBlocks pool(12, 3);
+    pool.step_count = 1;
+    pool.program = pool.client.submit_program(
+        {.module_path = NEAP_MODULE_DIRECTORY "/large_values.so",
+         .arguments = {std::to_string(kChainCount), "1", std::to_string(kValueBytes), "80"}});
+    pool.run_for(30s);
+    const std::vector<uint64_t> frame_counts = pool.read_counter(&EngineCounters::frame_count);
+    const auto blocks = pool.list_block_holders();
+    const auto block = std::ranges::find_if(blocks, [&](const auto& entry) {
+      return std::ranges::all_of(entry.second, [&](size_t index) { return index >= 3 && frame_counts[index] == 0; });
+    });
+    ASSERT_NE(block, blocks.end());
+    pool.cut_power(block->second);
+    pool.run_for(25s);
+    EXPECT_FALSE(pool.get_info().has_ended());
+    EXPECT_THAT(explain_program(pool.client, pool.program).front(), testing::HasSubstr("a block of its output"));
+    if (do_holders_return) {
+      pool.restart_sites(block->second);
+    }
+    pool.expect_output();
+    EXPECT_EQ(pool.count_fault_point("output.block_lost"), do_holders_return ? 0 : 1);
+  }
 }
 
 TEST(ResultBlock, IsNotUsedByADurableProgram) {
