@@ -143,11 +143,12 @@ Differences from the design:
 
 Three tasks of 8 s on three sites took 24 s. The tasks end at slightly different times, and an offer went to a further site after 50 ms. So the first
 two sites took each other's audits, and the third audit had no free site. A site other than the successor now waits for the task's run time, or an
-eighth of it once the program waits. **Simulated**, three and five sites take under 18 s in 24 of 24 cases.
+eighth of it once the program waits. **Simulated**, three and five sites take under 18 s in 24 of 24 cases. On **one host**, alternately, three tasks of
+7 s took 13.9, 13.6 and 13.5 s, against 13.9, 19.8 and 14.0 s before.
 
 What failed:
 
-- **A wait of an eighth from the start** passed the simulation and gained nothing on one host: 20 to 23 s against 20 to 22 s. There the third task
+- **A wait of an eighth from the start** passed the simulation and gained nothing on one host: 20 to 23 s against 20 to 22 s, under heavier load. In a traced run, the third task
   had started 2 s late.
 - **The audit of a retried task carried the age of the overdue run,** 720 s for a task of 180 s. The slow site then took itself for fast, and accepted it.
 - **A server accepted a second long audit** between a `Start` and the next dispatch.
