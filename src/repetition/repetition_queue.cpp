@@ -1,6 +1,7 @@
 #include "repetition/repetition_queue.h"
 
 #include "base/assert.h"
+#include "membership/large_pool.h"
 #include "memory/depth_marks.h"
 #include "parameters/repetition.h"
 #include "parameters/scheduler.h"
@@ -14,6 +15,9 @@ using namespace std::chrono_literals;
 using enum RepetitionPurpose;
 
 constexpr Duration kModuleFetchInterval = 1s;
+/// While a program spreads over a large pool, many sites get an audit just before their own frames bring its module
+/// down a tree. If they all fetched it, each would open a connection to the one catalog shard that has it.
+constexpr Duration kAuditModuleDelay = 400ms;
 constexpr Duration kPollInterval = 10ms;
 /// Samples take about one part in this many of a busy site's time, at most.
 constexpr int kSampleDelayFactor = 10;
@@ -130,7 +134,7 @@ void RepetitionQueue::close_program(const ProgramUid& program) {
   }
 }
 
-bool RepetitionQueue::open_module(RepetitionGroup& group) {
+bool RepetitionQueue::open_module(RepetitionGroup& group, bool may_delay_fetch) {
   const ProgramUid& program = group.settings_.attempt.program;
   const Sha256Digest& module_digest = group.settings_.module_digest;
   const bool is_for_audit = is_audit(group.settings_.purpose);
@@ -143,7 +147,12 @@ bool RepetitionQueue::open_module(RepetitionGroup& group) {
     return false;
   }
   if (!open_program(is_for_audit ? get_audit_worker_group(program) : program, module_digest)) {
-    fetch_module(program, module_digest);
+    if (may_delay_fetch && (group.settings_.purpose == kRequiredAudit || group.settings_.purpose == kSample) &&
+        is_large_pool(membership_.get_view())) {
+      delay_module_fetch(program);
+    } else {
+      fetch_module(program, module_digest);
+    }
     return false;
   }
   if (is_for_audit) {
@@ -153,6 +162,18 @@ bool RepetitionQueue::open_module(RepetitionGroup& group) {
   }
   group.is_program_open_ = !is_for_audit;
   return true;
+}
+
+void RepetitionQueue::delay_module_fetch(const ProgramUid& program) {
+  module_fetches_.try_emplace(program, platform_.loop).first->second.start(kAuditModuleDelay, [this, program] {
+    module_fetches_.erase(program);
+    for (RepetitionGroup* group : std::views::join(groups_)) {
+      if (group->settings_.attempt.program == program && group->find_ready_entry() != nullptr) {
+        open_module(*group, /*may_delay_fetch=*/false);
+      }
+    }
+    source_->request_dispatch();
+  });
 }
 
 void RepetitionQueue::fetch_module(const ProgramUid& program, const Sha256Digest& module_digest) {

@@ -116,7 +116,8 @@ class RepetitionQueue {
   void resume_task(TaskId task, ItemSnapshot answer);
 
   /// Returns whether the group's module is open. If not, a dispatch follows when it has been fetched.
-  bool open_module(RepetitionGroup& group);
+  bool open_module(RepetitionGroup& group, bool may_delay_fetch = true);
+  void delay_module_fetch(const ProgramUid& program);
   void fetch_module(const ProgramUid& program, const Sha256Digest& module_digest);
   /// Ends the worker processes of the oldest programs that have no running audit, until `kept_count` have some.
   void close_audit_workers(size_t kept_count = 0);
@@ -149,7 +150,7 @@ class RepetitionQueue {
   TaskId last_task_id_ = kMaxOwnTaskId;
   absl::flat_hash_map<ProgramUid, uint32_t> open_counts_;
   std::deque<ProgramUid> audit_worker_groups_;  ///< The open ones, oldest first. See Task::get_worker_group().
-  std::map<ProgramUid, Timer> module_fetches_;  ///< A timer delays the next fetch after a failed one.
+  std::map<ProgramUid, Timer> module_fetches_;  ///< A timer delays an audit's fetch, or one after a failure.
   bool has_retry_offer_ = false;
   bool has_dispute_ = false;
   TimePoint last_capacity_time_;
