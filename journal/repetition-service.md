@@ -171,6 +171,8 @@ estimate, and the ring of backups is sorted by it. **Simulated**: `simulate_nigh
 `SpeedSampler` and the slowness score remain, since programs without an active backup still need them. A run that a second run verifies draws
 an eighth of the samples, which made the simulated slow-site cases 1% faster and found the slow site as early.
 
+In a pool of over 64 sites, a newcomer now samples its tasks 1, 2 and 4, and no longer 8, 16 and 32. All of its audits together had taken 4.5% of its first 3 s, **simulated**.
+
 ### Two failures that the rewrite exposed
 
 - **A restarted site flushed too seldom.** Each process estimated the crash rate from its own views, so one that had just restarted had seen no crash. When

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "membership/large_pool.h"
 #include "membership/working_sites.h"
 #include "parameters/repetition.h"
 
@@ -18,6 +19,9 @@ constexpr double kRequestOverheadBytes = 4096;
 constexpr Duration kMinSpeedSampleTime = std::chrono::milliseconds(1);
 constexpr Duration kMaxSpeedSampleTime = std::chrono::milliseconds(50);
 constexpr uint64_t kMaxSpeedSampleNumber = 32;
+/// One slow site delays a large pool little, while a storm of joins pays for the samples of every newcomer. A slow
+/// sample causes further ones.
+constexpr uint64_t kMaxLargePoolSpeedSampleNumber = 4;
 constexpr int kSimilarTimeRatio = 3;
 constexpr double kProbationFactor = 16;
 constexpr Duration kProbationTime = std::chrono::minutes(10);
@@ -59,7 +63,8 @@ bool AuditSender::draw_task(Duration run_time, bool is_verified) {
       parameters::audit_budget_bytes_per_s * get_fraction() * std::chrono::duration<double>(run_time).count();
   budget_bytes_ = std::min(budget_bytes_ + earned_bytes, kMaxBudgetBytes);
   if (run_time >= kMinSpeedSampleTime && run_time < kMaxSpeedSampleTime &&
-      ++short_task_count_ <= kMaxSpeedSampleNumber && std::has_single_bit(short_task_count_) && get_fraction() > 0) {
+      ++short_task_count_ <= kMaxSpeedSampleNumber && std::has_single_bit(short_task_count_) && get_fraction() > 0 &&
+      (short_task_count_ <= kMaxLargePoolSpeedSampleNumber || !is_large_pool(get_view()))) {
     draw_next_task();
   }
   if (run_time < kSimilarTimeRatio * similar_run_time_ && similar_run_time_ < kSimilarTimeRatio * run_time) {
