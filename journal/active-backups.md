@@ -17,7 +17,7 @@ The eighth of the night is `simulate_night --round-stride 4 --speed-ratio 2 --ve
 | Two concurrent runs | 377; 380 | 330; 327 | 3,590; 3,530 | 122 | 20.2 |
 | Active backups | 368; 369 | 191; 191 | 2,810; 2,760 | 125 | 10.2 |
 
-- **They send 42% fewer bytes, and are 2 to 3% faster, which is within the noise.** The daemons and the kernel save 4% of the cores, and primaries give most of it back:
+- **They send 42% fewer bytes, and are 2 to 3% faster, which is within the noise.** The daemons and the kernel save 5% of the cores, and primaries give most of it back:
   their workers are idle for 4 to 5% of the time because a backup lags.
 - One member takes 1.9 times its unverified time, within the target of 2.1. So do two runs in this simulation.
 - The night sends 6.4 MB for each sequential second and execution before packing. The target is 2 MB after packing, which the simulation does not model.
