@@ -4,7 +4,7 @@ The check compared [output.md](../docs/output.md) and the queue in [scheduling.m
 the cases. Pools had 5 to 11 sites of one worker, mostly with three always-on servers that have none. The test module `large_values` emitted 64 to 360 MB, and every result was compared with values that were computed without Neap.
 Copies were counted in the data directories. Each case ran once unless stated.
 
-**No read returned a wrong value. Four defects could make a published result unreadable.** The queue showed none.
+**No read returned a wrong value. Four defects could make a published result unreadable, and d981458b fixed them.** The queue showed none.
 
 ## Defects
 
@@ -14,6 +14,20 @@ Copies were counted in the data directories. Each case ran once unless stated.
 | 2 | The files of two holders are damaged, and the result is read three times | The reads were right. 55 s later nothing was repaired, and the status showed no missing copy. Damage on the third holder lost the result | A holder deleted the damaged file, but kept the block's label and went on naming it |
 | 3 | The three holders of an early block are killed for good, 46 s into a run of 66 s | In both of two runs, the program succeeded at 97 s, and its result could not be read | The outcome waited 30 s for copies even with no live holder, and a closing program did not start again |
 | 4 | Three holders in turn return with an old disk, each once the status is healthy | The status was healthy within 2 s each time, and the result was lost | A live holder counted for 30 s without naming its blocks |
+
+### After the fix
+
+Each case ran once more at eafdf9dc.
+
+| | Result |
+|---|---|
+| 1 | Two drains left every block with two copies or more. They took 2.8 s and 10.5 s, against 2.2 and 4.8 s before |
+| 2 | The damaged files were replaced, and the result outlived damage on the third holder |
+| 3 | The program started again, and succeeded at 150 s with the right output |
+| 4 | The status was unhealthy for about 30 s after two of the three restarts, until the copies were replaced. The result was right |
+
+All sites leaving, a damaged leaver, a pool that shrinks to one site and returns, and two further runs with random faults were right too. In one of those, three desktops took 20 s to leave
+on links of 100 Mbit/s that the output saturated.
 
 ## What held
 
