@@ -2,12 +2,12 @@
 
 #include <cmath>
 #include <csignal>
-#include <fstream>
 
 #include "daemon/core_count.h"
 #include "daemon/counter_file.h"
 #include "daemon/disk_monitor.h"
 #include "daemon/disk_space_guard.h"
+#include "daemon/leave_time_file.h"
 #include "daemon/logger.h"
 #include "daemon/memory_size.h"
 #include "daemon/stop_signals.h"
@@ -31,7 +31,6 @@ namespace {
 constexpr Duration kWorkerStallTimeout = std::chrono::seconds(10);
 
 constexpr Duration kTakeoverCheckInterval = std::chrono::seconds(10);
-constexpr Duration kLeaveTimeCheckInterval = std::chrono::seconds(1);
 /// With fewer voters, one crash ends the quorum.
 constexpr int kMinSuccessorCount = 3;
 
@@ -73,13 +72,6 @@ void schedule_takeover_check(Timer& timer, Site& site) {
       schedule_takeover_check(timer, site);
     }
   });
-}
-
-void watch_leave_time_file(Timer& timer, Site& site, const std::filesystem::path& path) {
-  if (uint32_t leave_unix_s = 0; std::ifstream(path) >> leave_unix_s) {
-    site.set_leave_time(int64_t{1000} * leave_unix_s);
-  }
-  timer.start(kLeaveTimeCheckInterval, [&timer, &site, &path] { watch_leave_time_file(timer, site, path); });
 }
 
 }  // namespace
@@ -208,9 +200,9 @@ SiteExit run_site(const DaemonOptions& options) {
   if (options.is_storage_only) {
     schedule_takeover_check(takeover_timer, site);
   }
-  Timer leave_time_timer(loop);
+  std::optional<LeaveTimeFile> leave_time_file;
   if (!options.leave_time_file.empty()) {
-    watch_leave_time_file(leave_time_timer, site, options.leave_time_file);
+    leave_time_file.emplace(platform, site, options.leave_time_file, options.leave_unix_ms);
   }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
   try {
