@@ -19,4 +19,6 @@ An older forecast is still cancelled only by `collect`, once the newer one is wr
 ## Measured
 
 **Simulated** only, by `tests/simulation/scale/project_test.cpp` on eight one-worker sites, for trees and for stencils. One program beside 20 of another project has between 35 and 65% of the
-pool, where equal shares of programs would give it 5%. A superseded program beside two others has under 15%, and over 30% again once its successor is cancelled. The trial's 70 s were not measured again.
+pool, where equal shares of programs would give it 5%. A superseded program beside two others has under 15%, and over 30% again once its successor is cancelled.
+
+On **one host** with three real one-worker sites, one run each, a tree of tasks took 2.2 s alone. Beside 20 endless programs it took 4.8 s in a project of its own, and 77 s in theirs. Superseding has not run on real sites.

@@ -11,11 +11,16 @@ constexpr size_t kMaxForwardedHintCount = 4;
 constexpr int64_t kLifetimeRoundCount = 16;
 constexpr int64_t kMinLifetimeNs = 100'000'000;
 constexpr int64_t kMaxLifetimeNs = 2'000'000'000;
+/// For a site with a deadline and no further rounds of anchors. Such a hint displaces all others, so the outdated ones
+/// of sites that have run out would hide the last sites that still have frames (journal/urgent-hints.md).
+constexpr int64_t kMaxUrgentBacklogLifetimeNs = 300'000'000;
 
 double get_weight(const LoadHint& hint) {
+  const bool is_urgent_backlog = hint.deadline_unix_ms != INT64_MAX && hint.period_ns == hint.load_ns;
+  const int64_t max_lifetime_ns = is_urgent_backlog ? kMaxUrgentBacklogLifetimeNs : kMaxLifetimeNs;
   const int64_t lifetime_ns = hint.is_transient
                                   ? kMinLifetimeNs
-                                  : std::clamp(kLifetimeRoundCount * hint.period_ns, kMinLifetimeNs, kMaxLifetimeNs);
+                                  : std::clamp(kLifetimeRoundCount * hint.period_ns, kMinLifetimeNs, max_lifetime_ns);
   const double age = static_cast<double>(hint.age_ns) / static_cast<double>(lifetime_ns);
   // Flat at first, or a fresh hint of an average site would displace that of a site with one tile too many.
   return static_cast<double>(hint.load_ns) * (1 - age * age * age * age);
