@@ -6,6 +6,8 @@ left that plan, and what each part gained. `src/execution/lineage/confirmation.h
 
 Unless a figure says otherwise it is **simulated**, and from one run. Runs of nearly equal builds differ by up to 4%.
 
+**On separate machines they lost: the full night took 293 s, against 251 s with two runs.** So two runs stay the default. [The last section](#the-full-night) has the causes.
+
 ## Result
 
 The eighth of the night is `simulate_night --round-stride 4 --speed-ratio 2 --verify`, with seed 1 and, after the semicolon, seed 41. The member is
@@ -73,3 +75,55 @@ Halos therefore cross two links, and with moved tiles they are most of what is l
 - The model said that plans need not count the partner. That holds in a perfect ring only. One site with two primaries slowed a whole member by half.
 - The model's speeds came from an oracle, and in the product nothing published them at first. The ring alone gained nothing in the night.
 - Loans were to be off altogether. A moved tile then waited for two transfers in a row.
+
+## The full night
+
+Each design ran once, on 420 sites of four workers on 210 machines, with churn. All outputs were right, nothing rolled back, and no program fell back to two runs. This section rests on
+the two reports and on logs at the level `info`. The figures are measured. **The causes are inferred from them and from the code, and no experiment has separated them.**
+
+| | Two runs | Active backups |
+|---|---|---|
+| Makespan; the limit is 127 s | 251 s | 293 s |
+| Half of the forecasts had ended | 222 s | 177 s |
+| The nine largest, with 63% of the work, ended | 230 to 248 s | 274 to 291 s |
+| Workers awaiting tokens; throttled | 2%; under 1% | 15%; 5% |
+| Daemons, core-s | 19,700 | 15,600 |
+| Sent after packing | 1,109 GB | 958 GB |
+| Before packing: channels; log; flushes; checkpoints | 499; 206; 488; 371 GB | 346; 324; 0; 166 GB |
+| Catch-ups | 44 GB | 338 GB |
+| The same from 92 to 130 s, when no site joins or leaves on schedule | 2 GB | 53 GB |
+| Leaves: median; longest; late | 5.2 s; 22 s; 28 | 4.3 s; 42 s; 72 |
+| Replays: count; median; longest | 24; 11.9 s; 87 s | 67; 0.7 s; 5.9 s |
+
+The failover does what it was built for, and the daemons do less. The time is lost in waiting.
+
+### Causes
+
+1. **Small forecasts overtake the large ones.** This is probably most of the 42 s. By 200 s, 41 forecasts had ended, against 10 with two runs. The large members then had no backfill
+   left, and from 130 s on workers waited for tokens for 22 to 26% of the time. Two rules of this design ignore the priority that the dispatcher gives to spanning members:
+   - A backup repeats the oldest task first, whatever its program, and lagging repetitions take up to half of its workers ahead of its own tasks. So one site's backfill becomes urgent work on the next.
+   - The lag limit is one sum for the shard. Backfill uses it up, and the throttle then stops the spanning member too, with its neighbours on other sites.
+2. **The ring never settles.** Catch-ups ran at 1.0 to 1.9 GB/s from 20 to 220 s, and still at 0.6 GB/s at the end. That is eleven times the night's state. Nine in ten sites were within 15% of the median
+   speed over the run, which is about one class, so sorting had little to gain. But the hypervisor took from 0 to over 20% of a host, and an estimate needs only 8 s of tasks. Noise therefore probably moves the
+   classes, and each exchange copies two shards. A new backup also repeats the log again, and its primary is throttled until it has caught up. Backups ran 9% more tasks than were committed.
+3. **Late leaves probably follow from the second cause.** A leave needs a catch-up, and shares the links and the shard's one candidate with those of the ring. The median was no worse, and the tail was. No log says what a leave waited for beyond "shard replicas to move".
+4. **The log is as large as the channels,** as designed: each halo crosses a second link. Naming the bodies that came from the backup's site saved 1.3 of 324 GB.
+
+The commit gaps of 4 to 39 s after faults are not the times of failovers, which took at most 2.2 s. That figure is the longest time for which any of the 420 sites committed nothing around a fault, and repetitions are not
+commits. So it also counts a site that is throttled or waits for tokens. It does show that such waits are long. Whether the stall of a member after a kill meets its target on real machines is not known.
+
+The simulated eighth had signs of both main causes, which went unnoticed because its makespan did not suffer. Half of its forecasts ended after 292 s, against 362 s with two runs. Its catch-ups rose from 12 to 34 GB when
+speeds were first published. But its speeds are constant and differ by 2 times, so sorting paid.
+
+### Next steps
+
+| Step | Check |
+|---|---|
+| Stop exchanging partners for speed, unless a class has held for minutes and the primary has been throttled meanwhile | Catch-ups near 44 GB, and none between joins and leaves |
+| Give each attempt its own lag limit, and let backfill stop at a lower sum than spanning members | Spanning members are not throttled while backfill has unrepeated tasks |
+| Log each task's priority, and have the backup repeat by it. Only a spanning member's repetitions precede the backup's own tasks | The largest forecasts end with the others |
+| Give the simulated machines a stolen share that varies with time, and run a quarter of the night with several members | It reproduces the catch-ups and the order of the ends, before any change is tuned on it |
+| Count each attempt's throttled time, and log why a backup moves | The causes above are confirmed or refuted |
+| Let plans prefer a border between a primary and its backup | Fewer bytes of log |
+
+If the first three remove the waiting, the gain that remains is small: the daemons and the kernel took 0.27 s for each sequential second and execution, against 0.31 s.
