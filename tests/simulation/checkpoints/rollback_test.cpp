@@ -25,7 +25,10 @@ TEST_P(LossBound, HoldsAfterAPowerCut) {
   fixture.client.put_item("latest", "value");
   fixture.interrupt_power(is_total ? fixture.list_running_sites()
                                    : fixture.find_replicas(fixture.list_used_shards(true).at(0)));
-  EXPECT_LT(fixture.run_until_fault_point("rollback.resumed"), 5s);
+  // Soon after a checkpoint, a rollback is so cheap that it may end before the machines return.
+  if (fixture.count_fault_point("rollback.resumed") == 0) {
+    EXPECT_LT(fixture.run_until_fault_point("rollback.resumed"), 5s);
+  }
   const ProgramInfo info = fixture.get_info();
   EXPECT_EQ(info.rollback_count, 1);
   EXPECT_GE(info.task_count, promised_task_count);

@@ -40,8 +40,9 @@ TEST_P(LargeReplyTest, ConcurrentRepliesShareOneLimitOfTheSendQueue) {
   for (ReplyFuture& future : futures) {
     await_success(std::move(future));
   }
-  EXPECT_GT(get_max_queued_bytes(), kValueBytes);
-  EXPECT_LT(get_max_queued_bytes(), kDefaultSiteLimits.max_queued_bytes + 2 * kValueBytes);
+  // Each reply joins the queue before the previous one has left it, but never behind a whole one.
+  EXPECT_GT(get_max_queued_bytes(), kValueBytes / 4);
+  EXPECT_LT(get_max_queued_bytes(), kValueBytes);
 }
 
 TEST_P(LargeReplyTest, AbandonedRepliesDoNotDelayLaterOnes) {
