@@ -50,8 +50,8 @@ void ReplayPlan::select_tasks(absl::btree_map<LogKey, Message> log, std::span<co
       repetitions_.push_back(make_repetition(key, std::move(record)));
     }
   }
-  const bool is_each_body_derivable = missing_ids.empty();
-  NEAP_ASSERT(is_each_body_derivable);
+  const bool is_body_derivable = missing_ids.empty();
+  NEAP_ASSERT(is_body_derivable);
   std::ranges::reverse(repetitions_);
 }
 
