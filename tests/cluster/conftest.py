@@ -10,10 +10,11 @@ from commands import NEAP
 from local_cluster import LocalCluster, become_child_subreaper
 
 
-@pytest.fixture(scope="session", autouse=True)
-def enable_interrupts():
+def pytest_configure(config):
     """A shell starts a background job with SIGINT ignored. Child interpreters would inherit that, and miss Ctrl-C."""
-    signal.signal(signal.SIGINT, signal.default_int_handler)
+    # An xdist worker inherits the default action, and may not run in its main thread.
+    if not hasattr(config, "workerinput"):
+        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session", autouse=True)
