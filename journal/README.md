@@ -6,6 +6,9 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## The night
 
+- [The full night with two runs and with active backups](full-night-with-both-designs.md)
+- [Fewer cycles for each cell update](night-cycles.md)
+- [Output in blocks on the disks of the pool](result-blocks.md)
 - [An eighth of the night after concurrent verification](eighth-after-concurrent-runs.md)
 - [The workers' excess, and the admission of members](night-waiting.md)
 - [What the night's bytes are, and how few they could be](night-bytes.md)
@@ -32,7 +35,10 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Replication
 
-- [Active backups: a model, an assignment and a build plan](active-backups-model.md). *Not built yet*
+- [Active backups as they were built](active-backups.md)
+- [The ring of active backups](backup-ring.md)
+- [One transfer scheduler, and checkpoint files that cross a link once](transfer-scheduler.md)
+- [Active backups: a model, an assignment and a build plan](active-backups-model.md)
 - [Flushing less while a program can absorb a stall](flush-slack.md)
 - [How a primary feeds its followers](replication-log-stream.md)
 - [Which disk may resume a shard](replication-recovery.md)
@@ -57,16 +63,19 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Audits, verification and retries
 
+- [Verification by active backups: the daemons, disputes and their tests](active-backup-verification.md)
 - [Running the two verification runs at the same time](concurrent-verification.md)
 - [The program coordinator as a state machine, and the migration of its records](program-state-machine.md)
 - [The cost of required audits](required-audit-cost.md)
-- [One service that runs a task again](repetition-service.md). *Not built yet*
+- [One service that runs a task again](repetition-service.md)
 - [Audits, quarantine and verification](audits.md). *Its successive verification runs are superseded by concurrent-verification.md*
 - [Failed and overdue tasks](retries.md)
 - [Misconfigured and failing desktops](bad-desktops.md)
 
 ## Membership and churn
 
+- [Moving the state once in a drain](announced-drain.md)
+- [Distant sites](distant-sites.md)
 - [Failing over a site whose disk has stalled](stalled-disks.md)
 - [Raft with disks that may be old](membership-consensus.md)
 - [Views, probes and relays with hundreds of sites](membership-scale.md)
@@ -81,6 +90,9 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Scheduling
 
+- [A queue of programs in each catalog shard](program-queue.md)
+- [Equal shares for projects, and superseded forecasts](projects.md)
+- [Outdated hints hid the last frames of an urgent program](urgent-hints.md)
 - [One cost model for the placement of anchors](placement.md). *The switch for pairwise balancing has been deleted*
 - [Stealing: which frames move, and from whom](stealing.md)
 - [Untuned programs: frames go to their items](item-affinity.md)
@@ -113,6 +125,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Workers and the SDK
 
+- [Verifying each run of a job, and reading runs before the end](verification-of-each-run.md)
 - [Commands and Python functions as tasks](command-tasks.md)
 - [C and Fortran kernels](fortran-kernels.md)
 - [The SDK's API](sdk-api.md)
@@ -149,6 +162,8 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Testing
 
+- [An independent check of scheduled leaves, drains and suspension](check-drain.md)
+- [An independent check of result blocks and the program queue](check-result-blocks.md)
 - [Changes to existing tests in 0.8.0](changed-tests-0.8.0.md)
 - [Assumptions about dependencies that did not hold](dependency-assumptions.md)
 - [An independent check of the body store, data sets and stalled disks](check-body-store.md)
