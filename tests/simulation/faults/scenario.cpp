@@ -298,9 +298,12 @@ class Scenario {
       if (result.status.phase != catalog::ProgramPhase::kSucceeded) {
         return "success";
       }
-      const bool has_run_twice_instead = has_active_backups_ && result.status.verification->run_count > 1;
+      // On the last working site, the output run of the pair that replaces the backups is the only one, and unverified.
+      const catalog::VerificationStatus& verification = *result.status.verification;
+      const bool has_abandoned_backups = simulator_.get_fault_point_count("verification.backups_abandoned") > 0 &&
+                                         (verification.run_count > 1 || !verification.is_confirmed);
       const bool has_restarted =
-          result.status.checkpoint->rollback_count > 0 && has_only_graceful_faults() && !has_run_twice_instead;
+          result.status.checkpoint->rollback_count > 0 && has_only_graceful_faults() && !has_abandoned_backups;
       return has_restarted ? "no rollback, since no site crashed or was cut off" : check_output(result);
     };
     programs_.start_program(std::move(program));
