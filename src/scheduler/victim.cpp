@@ -211,12 +211,15 @@ void Victim::schedule_push() {
       std::ranges::any_of(dispatcher_.get_runners(), std::bind_front(&Victim::is_blocked, this))) {
     blocked_timer_.start(kBlockedEvacuationInterval, [this] { evacuate_frames(/*includes_blocked=*/true); });
   }
-  // While a long task runs, no event would offer a passed frame whose wait has ended.
-  const auto has_passed_frame = [](const FrameRunner* runner) {
-    return find_previous_site(runner->get_graph().get_ready_queue().get_oldest_continuation()) != kNoSite;
+  // A command may run for hours, and until then no event would offer a frame that was too young to move. Only programs
+  // of commands, and those of very old modules, are not auditable.
+  const auto has_waiting_command = [this](const FrameRunner* runner) {
+    return runner->get_backlog_count() > 0 &&
+           (find_previous_site(runner->get_graph().get_ready_queue().get_oldest_continuation()) != kNoSite ||
+            !dispatcher_.get_executor().is_auditable(runner->get_link().get_id().program));
   };
   if (!lifeline_requests_.empty() && !recheck_timer_.is_pending() &&
-      std::ranges::any_of(dispatcher_.get_runners(), has_passed_frame)) {
+      std::ranges::any_of(dispatcher_.get_runners(), has_waiting_command)) {
     recheck_timer_.start(kRecheckInterval, [this] { schedule_push(); });
   }
   const bool has_receiver =

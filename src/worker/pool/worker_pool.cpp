@@ -73,8 +73,9 @@ class WorkerPool final : public Executor {
 
   bool is_auditable(const ProgramUid& program) const override {
     // A command may be irreproducible, which must not count against a site.
-    const pool::Program& state = programs_.at(program);
-    return state.abi_version >= abi::kFirstVersionWithZeroPadding && !state.module->runs_commands();
+    const auto entry = programs_.find(program);
+    return entry == programs_.end() ||
+           (entry->second.abi_version >= abi::kFirstVersionWithZeroPadding && !entry->second.module->runs_commands());
   }
 
   bool is_loading_module(const ProgramUid& program) const override {
