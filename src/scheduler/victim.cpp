@@ -41,6 +41,24 @@ std::vector<Frame*> take_blocked_share(ReadyQueue& queue) {
   return frames;
 }
 
+/// Sends the oldest frame of `runner`, which another site has passed here, to a third site once it is overdue. The
+/// previous site must not steal it, and may be the only idle site that asks this one.
+void forward_passed_frame(FrameRunner& runner, const View& view, EventLoop& loop) {
+  ReadyQueue& queue = runner.get_graph().get_ready_queue();
+  const Frame* oldest = queue.get_oldest_continuation();
+  if (oldest == nullptr || loop.get_time() < oldest->ready_time + 2 * kHandoffWaitTime) {
+    return;
+  }
+  const Shard& shard = runner.get_link().get_shard();
+  std::vector<ShardId> receivers = list_working_shards(view, shard.get_kind(), runner.get_link().get_site_filter());
+  std::erase_if(receivers, [&](ShardId receiver) {
+    return receiver == shard.get_id() || view.shards.at(receiver).primary.site == find_previous_site(oldest);
+  });
+  if (!receivers.empty() && !runner.get_link().has_failed()) {
+    runner.give_frames(receivers[loop.generate_random() % receivers.size()], queue.take_continuation_share());
+  }
+}
+
 }  // namespace
 
 Victim::Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
@@ -220,7 +238,17 @@ void Victim::schedule_push() {
   };
   if (!lifeline_requests_.empty() && !recheck_timer_.is_pending() &&
       std::ranges::any_of(dispatcher_.get_runners(), has_waiting_command)) {
-    recheck_timer_.start(kRecheckInterval, [this] { schedule_push(); });
+    recheck_timer_.start(kRecheckInterval, [this] {
+      for (FrameRunner* runner : dispatcher_.list_backlogged_runners()) {
+        const SiteId previous_site =
+            find_previous_site(runner->get_graph().get_ready_queue().get_oldest_continuation());
+        if (!dispatcher_.has_idle_worker() &&
+            std::ranges::any_of(lifeline_requests_, [&](const auto& entry) { return entry.first == previous_site; })) {
+          forward_passed_frame(*runner, membership_.get_view(), platform_.loop);
+        }
+      }
+      schedule_push();
+    });
   }
   const bool has_receiver =
       !lifeline_requests_.empty() || local_thief_.is_pool_idle() ||
