@@ -104,7 +104,9 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
     --contended_run_count_;
   }
   const uint64_t long_task_ns = contended_run_count_ > 0 ? kExclusiveTaskNs : kLongTaskNs;
-  const uint32_t weight_ns = task->is_cancelled ? kMinCommandNs
+  // The run times of earlier commands say nothing about the next, so no task may be queued behind one.
+  const uint32_t weight_ns = task->is_cancelled                ? kMinCommandNs
+                             : program.module->runs_commands() ? kWorkerCapacityNs
                              : task->start.task.is_fused()
                                  ? kWorkerCapacityNs / 2
                                  : program.estimator.get_weight_ns(task->start.task.microthread,
