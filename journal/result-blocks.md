@@ -31,6 +31,31 @@ catalog shard. So the blocks needed no change to it and no message between sites
 
 Short values now travel and are stored in one batch for each task, in place of a message and a record each.
 
+## Measurements
+
+`limits/run large-output` on five cores of one host with a load of 30 to 60, one run each, before the spool's bound was halved to 32 MiB:
+
+| Output | Run + read | Before |
+|---|---|---|
+| 268 MB | 1.3 + 1.5 s, 97 MB/s | |
+| 2,147 MB | 8.6 + 10.6 s, 112 MB/s | 21 MB/s |
+| The same: bytes that the busiest site sent, for each byte of output | 0.28 | 3.0 |
+| The same: peak memory of a server | 49 MiB | 2,139 MiB |
+| A million values of 64 bytes | 4.1 + 2.7 s | 18.2 + 5.1 s |
+
+The client's link is not emulated there. At 118 MB/s it would bound the read, and the total would be about 80 MB/s by calculation, below the target of 80% of the link.
+
+## What I got wrong
+
+The first version passed its simulations. Tests with real sites then found four ways to lose a result:
+
+| Assumption | What happened | Now |
+|---|---|---|
+| The handover of checkpoints is enough | It requires one other holder, since a checkpoint can be recomputed. A drain left 18 of 158 blocks with one copy. | A leaver stays until a block has two copies. |
+| A holder that has a block's label has the block | A read deleted the damaged piece, and the label went on counting as a copy. | Such a read starts a repair. |
+| A program may be published after waiting 30 s for copies | It succeeded with blocks that no live site had. | It waits, and then starts again. |
+| A site that returns has its files | One with an old disk counted for 30 s. | It counts once it has named the block. |
+
 ## What is left
 
 - A `--durable` program's output still passes through its catalog shard, since it cannot start again if a block is lost.

@@ -31,6 +31,9 @@ frame is the oldest of its queue, its sender cannot steal there, and no other si
 On an overloaded host, one of three sites was suspended as slow, and the two others could not outvote a faulty one. A site that is suspended for up to 30 s therefore counts, and the frame
 circulates until it returns.
 
+A test in which one command never ends hung in 3 of 18 runs, for two reasons. The only lifeline at the busy site belonged to the sender, which must not steal the frame; after 1 s, the frame now goes to a third site.
+And the worker pool, after a few short runs, took the next command for short and queued a task behind it, where no site could steal it; a command now fills its worker. The test then passed 80 of 80 runs.
+
 ## What a single faulty site could do
 
 The second site compares the digests, and the entry task, which deals out the runs, now runs only once. So the client checks the first site's files against the second
@@ -42,3 +45,16 @@ The view has no CPU models. A run that meets its first site's model therefore tr
 
 The catalog serves the index of a running program in the order of arrival. A cursor names a count and a hash of the batches so far, so a rollback or a failover that changes them
 is detected without any stored state. A run's files and its outcome come from different sites in any order, and the client assembles them.
+
+## Measurements
+
+Five cores of one host with a load of 30 to 60. None of the four targets is met reliably.
+
+| Case | Before | Now | Target |
+|---|---|---|---|
+| Three verified commands of 8 s on three sites | 24 s | 25.4, 19.3 and 17.3 s | 16 s |
+| 1,000 commands of 100 ms on 16 workers, unverified | | 7.6 to 7.8 s, 80 to 82% | 85% |
+| `Executor.map` of 1,000 calls, unverified, after the first call | 4.8 s | 1.2 to 2.4 s; 10,000 calls take 1.6 to 1.9 s | 1.05 s |
+| A further submission with the same image of 500 MB | 4.8 s | 10.6 s, then 4.9 s, on a busy disk | 2 s |
+
+The three commands do not always start on three sites at once, with or without verification. An image is read again by the client, and replicated again for each program.
