@@ -1,20 +1,12 @@
 """Fixtures for tests on real site processes. NEAP_BUILD_DIR selects the build directory (default: build)."""
 
 import itertools
-import signal
 
 import pytest
 
 from browser import start_browser
 from commands import NEAP
 from local_cluster import LocalCluster, become_child_subreaper
-
-
-def pytest_configure(config):
-    """A shell starts a background job with SIGINT ignored. Child interpreters would inherit that, and miss Ctrl-C."""
-    # An xdist worker inherits the default action, and may not run in its main thread.
-    if not hasattr(config, "workerinput"):
-        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session", autouse=True)
