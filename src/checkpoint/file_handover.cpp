@@ -84,9 +84,10 @@ std::vector<FileHandover::DueObject> FileHandover::list_due_objects(const std::m
       }
       object.is_required = !object.has_active_holder && !has_holder(is_live_replica_site);
       object.is_lasting = retention.lasting_roots.contains(root) || is_unchanged(files, object);
-      // The copy would delay the checkpoint that is about to make it obsolete, or the one of which it is a part.
-      const bool delays_checkpoint = retention.replaced_roots.contains(root) ||
-                                     (object.has_active_holder && info.label.number >= retention.min_open_number);
+      // The copy would delay the checkpoint that is about to make it obsolete, or the one of which it is a part. That
+      // one also fails if no original holder of a part is left, so the last of them waits for it.
+      const bool delays_checkpoint =
+          retention.replaced_roots.contains(root) || info.label.number == retention.min_open_number;
       object.is_deferred = is_leaving() ? may_defer && is_home_live && delays_checkpoint : !object.is_lasting;
       object.awaits_replica =
           is_unchanged(files, object) && !uploads_.contains(object.key) &&

@@ -122,7 +122,10 @@ bool CheckpointSchedule::is_urgent() const {
   const Duration loss_bound = services_.get_intervals().compute_loss_bound(get_elapsed_time(now));
   // An earlier primary of the catalog shard may have lost a round too.
   const bool has_lost_round = retry_delay_ > Duration() || latest_due_time_ != TimePoint::max();
-  return now - origin_time_ > (has_lost_round ? loss_bound / 3 : loss_bound * 3 / 4) ||
+  // Leaves that have taken two copies of a part would fail this round too, after it has loaded the disks.
+  const bool is_outrun_by_leaves =
+      count_lost_copies() > unrepairable_count_ + 1 && has_leaving_site(services_.get_view());
+  return is_outrun_by_leaves || now - origin_time_ > (has_lost_round ? loss_bound / 3 : loss_bound * 3 / 4) ||
          now - origin_time_ >= compute_latest_start_age(loss_bound, last_duration_);
 }
 
