@@ -59,7 +59,7 @@ TransferClass BodySender::select_transfer_class() const {
   const auto is_leaving = [&view](const ProcessId& replica) {
     return view.has_process(replica) && view.sites.at(replica.site).state == SiteState::kLeaving;
   };
-  if (is_leaving(config.primary) || is_leaving(config.backup) || get_shard_health(view, config).is_under_replicated) {
+  if (get_shard_health(view, config).is_under_replicated) {
     return TransferClass::kReplica;
   }
   const auto has_urgent_body = [](const std::vector<std::weak_ptr<Body>>& bodies) {
@@ -67,8 +67,10 @@ TransferClass BodySender::select_transfer_class() const {
       return !body.expired() && body.lock()->priority == BodyPriority::kUrgent;
     });
   };
-  return !urgent_bodies_.empty() || std::ranges::any_of(sent_bodies_, has_urgent_body) ? TransferClass::kAwaited
-                                                                                       : TransferClass::kUrgentCopy;
+  return is_leaving(config.primary) || is_leaving(config.backup) || !urgent_bodies_.empty() ||
+                 std::ranges::any_of(sent_bodies_, has_urgent_body)
+             ? TransferClass::kAwaited
+             : TransferClass::kUrgentCopy;
 }
 
 void BodySender::send_bodies() {
