@@ -95,8 +95,8 @@ memory. Of 23 to 24 GB of blocks that were sent, 18 were third copies, and 4 to 
   now waits for the round. A round that replaces two lost copies during leaves is also urgent at once. With both, six seeds of that test gave 36 to 57 s.
 - **That a leaver's shards are as urgent as a repair.** With a part of 40 MB, links of 100 Mbit/s and one leave after another, urgent checkpoints then had a
   sixteenth of the link. They are now equal to a leave, as before the scheduler. The longest gap between checkpoints in three **simulated** seeds went from 51, 64
-  and 167 s to 54, 55 and 163 s, so this case is **still open**: its rounds outlast the 20 s for which a move waits. On **one host**, single runs gave ages of 46 s before
-  the scheduler, and 127 s with it but without these last changes.
+  and 167 s to 54, 55 and 163 s, so this case is **still open**: its rounds outlast the 20 s for which a move waits. On **one host**, the greatest age was 46, 49 and 125 s before
+  the scheduler and the new placement, 57, 117 and 127 s with them, and 126 and 141 s with these last changes. So it has probably become more frequent.
 - **That a manifest can wait as long for a slow disk as a part.** The two waits add up, to 16 s. A small object gets a substitute after 2 s.
 - **That short queues alone fix slow links.** One message of 1 MiB still takes seconds, and a checkpoint waited for one in each of its round trips.
 - **That an idle program should not replace a lost copy during a drain.** `CongestedDrain` took 277 s instead of 293, still too long, and parts stayed
