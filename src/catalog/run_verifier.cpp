@@ -8,7 +8,7 @@
 namespace neap {
 namespace {
 
-/// That of a site's second suspension in a row: see retry/site_health.cpp.
+/// That of a site's second suspension in a row: see repetition/retry/site_health.cpp.
 constexpr Duration kRepeatedSuspensionPeriod = std::chrono::seconds(30);
 
 /// A primary, its backup, and a third site that settles their mismatches.
