@@ -60,7 +60,7 @@ TEST_P(DistantSiteCost, IsAGainForAStencilWithLongRounds) {
   EXPECT_LT(MixedPool(3, 3, 200ms, GetParam()).measure_stencil_s(6, 30), 0.9 * near_s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DistantSiteCost, testing::Range<uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, DistantSiteCost, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace neap
