@@ -272,6 +272,22 @@ TEST(ResultBlock, IsRecomputedIfAllItsCopiesAreLostDuringTheRun) {
   EXPECT_GT(pool.count_fault_point("output.block_lost"), 0);
 }
 
+TEST(ResultBlock, IsRecomputedIfARollbackFindsNoCopyAfterAPowerCut) {
+  ResultBlocks pool(9, 3);
+  pool.submit_values(120);
+  pool.run_until_fault_point("checkpoint.committed");
+  // The reply follows the save of the commit. An earlier power cut would return to the entry, which needs no block.
+  ASSERT_GT(pool.get_info().checkpoint_task_count, 0);
+  ASSERT_FALSE(pool.list_block_holders().empty());
+  for (const size_t index : pool.list_running_sites()) {
+    std::erase_if(pool.cluster.get_host(index).get_disk().files,
+                  [](const auto& file) { return file.first.ends_with(fmt::format(".{}.object", kResultBlockNumber)); });
+  }
+  pool.interrupt_power(pool.list_running_sites());
+  pool.expect_output();
+  EXPECT_GT(pool.count_fault_point("output.block_lost"), 0);
+}
+
 TEST(ResultBlock, HasTwoCopiesOnceAllDesktopsHaveLeftOverSlowLinks) {
   ResultBlocks pool(8, 3);
   pool.run_values(16);
