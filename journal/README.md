@@ -162,6 +162,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Testing
 
+- [An independent check of transfers, repetitions and suspension](check-transfers-and-repetitions.md)
 - [An independent check of scheduled leaves, drains and suspension](check-drain.md)
 - [An independent check of result blocks and the program queue](check-result-blocks.md)
 - [Changes to existing tests in 0.8.0](changed-tests-0.8.0.md)
