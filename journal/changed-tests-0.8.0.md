@@ -59,3 +59,37 @@ second and third rows were not reviewed.
 | `test_failed_put_changes_nothing` | A directory is now valid, so it uses one with a dangling link |
 | `no_leak`, and the fixture of the checkpoint tests | Files under `bodies/` are not checkpoint files. The leak check bounds them by their quota |
 | The fault simulation's inputs and faults | The input `table` has one of two contents for each size, and two in three are pinned bodies. A power loss and record corruption also damage cache files |
+
+## Changed with active backups, result blocks and the transfer scheduler
+
+A reviewer who wrote none of these changes read the removed and altered lines of the tests and of the promises from 8e58cc94 to 1424de81, with the authors' reasons, and ran nothing, so all measurements are the authors'.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LossBound.HoldsAfterAPowerCut` | It no longer waits for a rollback that has ended during the 8 s power cut. The limit of 5 s and the workload are unchanged. | The time limit is as strict. Two checks are slightly weaker in the new branch: the task count is read up to 8 s after the rollback, so recomputed tasks count as retained ones, and a rollback before the power cut would also skip the wait. |
+| `LargeReplyTest.ConcurrentRepliesShareOneLimitOfTheSendQueue` | The longest queue must be between 1 and 4 MiB instead of between 4 and 16 MiB, since it now holds 16 ms of data. | The upper bound, which is the tested property, is stricter. The lower bound, which shows that the queue fills, is weaker by a factor of four. |
+| `MemberStallKnownBug.ALeaveCostsOneTransferOfTheLeaversTiles` | It tries up to 48 seeds instead of nine until one shows the open bug. The limit and the check of the median are unchanged. | It is stricter, since a fix must pass 48 seeds. |
+| `simulate_faults`, no rollback after graceful faults | A program is exempt if the fault point `verification.backups_abandoned` was reached, and it had several runs or is unverified. The exemption was widened to unverified programs after seed 40000000068 failed. | It is as strict in the old seed ranges, which cannot reach that fault point. It is weaker in the new ranges 40 and 41, where the check was changed instead of the system. The count covers the whole simulation, so one program's fallback can excuse another's rollback, and neither the reason nor the number of rollbacks is checked. |
+| `simulate_faults`, other changes | The workload fetches result blocks, and a nonzero balance fails a seed. Random parameters leave active backups off outside range 41. The old ranges keep their probability of a faulty site. | It is as strict. |
+| `InjectedDefect.forgotten_outcome` | A filter selects its one test, since the executable now has others. | It is as strict. |
+| `DurableWrongResult`, `DurableRestart` | The site falsifies its 50th task that has no slots, since a join has no value to falsify. The assertions are unchanged. | They are as strict. |
+| `OverloadedVoters` | The expected failure became a test that must pass all four seeds, with the same workload. | It is stricter. |
+| `LossBound.HoldsWhileLargeShardsAreRepairedOnVerySlowLinks` | The expected failure became an ordinary test, with the same workload and limit. | It is stricter. |
+| `SendLimiterTest` | Both tests moved to `TransferBudgetTest`, with the same assertions. | They are as strict. |
+| `DataSetInterleaving`, `ShardPlacement`, `test_upgrade.py` | They gain an event, an option and a version. The old cases are unchanged. | They are stricter. |
+| `random_rivers.judge_river` | After a second refusal ("river_outlets omits"), it runs a third time with `closed_edges` set to every edge that is no true outlet. | It is weaker. "Refused, resolved" meant that the line of the first error suffices. It now also covers a second error, and in that run the walls satisfy the check that no water leaves by a wrong edge. No case asserts which of the two paths it takes. |
+| `test_exec.py`, two tests of irreproducible runs | They expect a message that names the run and its file. | They are stricter about the cause. The first no longer checks that the error suggests `--local --check`. |
+| `active_backup.pml` | A replay confirms nothing, a follower may confirm its own inherited task, and a former primary may lose its outputs. A confirmation is dropped at a promotion, and is accepted only after the replay. | The assertions are as strict, and there are two more mutations. The model no longer delivers a confirmation to a later primary, so the code must guarantee that. The mutation `stale_confirmation` covers the need for it. |
+| `OutputBlockTest.ChecksumIsTheSameWhetherTheWorkerOrTheSiteComputesIt` | It compares the chunk checksums instead of one combined value. | It is as strict. |
+| Simulated nights | The modelled executor no longer replaces checksums by sizes. Verified batches get tall tiles, as in `neap-flood`. | The limits are as strict, and the workload follows the product. |
+| Format tests | The released versions rise by one. The samples of `LoggedTask` and `AuditMessage` are removed, and `RepetitionEnvelope` replaces `RetryEnvelope`. `ShardConfirmation` is exempt from the stored types, and has a wire sample. | They are as strict. |
+| `conftest.py` | The handler of SIGINT is set in pytest's main process instead of a fixture. | The tests are as strict. |
+| `DistantSiteCost` (new) | The stencil has 2,400 steps instead of 600, and seeds 1 and 2 instead of 1 to 3. Before the first commit, the round trip fell from 60 to 30 ms, and the required gain from 25% to 10%. | It is weaker than its first version in all four respects. With 600 steps, two of six cases lost 6% and 9% against the limit of 5%. The author's reasons do not mention the removed seed. The measured gain of 48% would meet the old limit. |
+| `DrainBytesTest` (new) | Four consecutive leaves among 20 sites missed their limit by 0.4%. Now all three sites leave at once for three new ones, and may send 1.5 times the state, where 1 is expected and 3 means no reuse. | It separates the feature from its absence as strictly. Its coverage is weaker: it no longer bounds the bytes of a partial drain, in which a new replica may have a third copy already. |
+| `ResultBlock.IsRecomputedIfAllItsCopiesAreLostDuringTheRun` (new) | It deleted the blocks after a committed checkpoint and then cut all power. It now deletes all files after 3 s and restarts the sites one at a time, with 160 steps instead of 120. | The assertions are the same, but its coverage is weaker: it no longer rolls back to a checkpoint whose blocks are lost. Neither the commit message nor the author's list of changed tests gives a reason. |
+| `ActiveBackup.BackupWithoutWorkersRepeatsOnOtherSites` (new) | Placement now avoids its configuration. One test with broken workers and one with a drain to sites without workers replace it. | They are as strict. |
+| `promises.md` | The exception to P4 now covers only unannounced drains, and no longer overloaded voters. | It is stricter. However, P4 still says "No run starts again", which does not hold with active backups, and it names no such exception. |
+| `checkpoints.md`, limits | A repair breaks the loss bound on links under 8 Mbit/s instead of 40. A new limit says that no checkpoint may finish while sites leave one after another. | The first is stricter. The second makes the loss bound weaker, and has no test. Checkpoints became 117 to 141 s old against 60 s in four of five runs, and in one of three before these changes. |
+| `checkpoints.md`, other changes | Programs can be suspended after a drain. The statement that a site requests at most 4 MiB of blocks is removed, and that limit now applies to each transfer class. | Both are weaker. A suspended program makes no progress, and its lost checkpoint copies are not replaced, which this page does not say. |
+
+After this review, `judge_river` closes only the edge that the second error names. The 600 rivers were not run again with that rule; the one of them that is known to need the second step still passes.

@@ -163,12 +163,16 @@ def is_right(directory: Path, river: River, shares: dict[str, float]) -> bool:
     )
 
 
+def find_edge(shape: tuple[int, ...], point: list[float]) -> str:
+    height_m, width_m = CELL_SIZE_M * numpy.array(shape)
+    x, y = point
+    return EDGES[numpy.argmin([height_m - y, y, width_m - x, x])]
+
+
 def select_outlets(shape: tuple[int, ...], outlet_edges: set[str], error: str) -> str:
     """Returns the line of the error that lists all ends, without the points that are no outlets."""
     points = json.loads(max(re.findall("`river_outlets = (.*?)`", error), key=len))
-    height_m, width_m = CELL_SIZE_M * numpy.array(shape)
-    edges = [EDGES[numpy.argmin([height_m - y, y, width_m - x, x])] for x, y in points]
-    return f"river_outlets = {[point for point, edge in zip(points, edges) if edge in outlet_edges]}"
+    return f"river_outlets = {[point for point in points if find_edge(shape, point) in outlet_edges]}"
 
 
 def judge_river(directory: Path, river: River, binary: Path = NEAP_FLOOD) -> str:
@@ -181,7 +185,8 @@ def judge_river(directory: Path, river: River, binary: Path = NEAP_FLOOD) -> str
     settings = select_outlets(river.elevations_m.shape, river.outlet_edges, result)
     result = run_river(directory, river, settings, binary)
     if isinstance(result, str) and "river_outlets omits" in result:
-        closed_edges = [edge for edge in EDGES if edge not in river.outlet_edges]
+        point = json.loads(re.findall(r"add (\[.*?\]) to it", result)[0])
+        closed_edges = [find_edge(river.elevations_m.shape, point)]
         result = run_river(directory, river, f"{settings}\nclosed_edges = {closed_edges}", binary)
     return (
         "refused, resolved"
