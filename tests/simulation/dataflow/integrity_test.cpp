@@ -85,7 +85,8 @@ TEST_P(DamagedTaskValue, IsRepairedAndTheProgramDoesNotRestart) {
   IntegrityFixture fixture;
   fixture.damage_task_value(role, role == Role::kOutput ? 2 : 301);
   EXPECT_EQ(fixture.wait_for_output(fixture.submit_ring(is_durable)), get_ring_output());
-  EXPECT_GE(fixture.sum_counter(&ReplicationCounters::rollback_count), 1);
+  // A site exits if the value is also in a pending write to its disk, and its counters are then lost.
+  EXPECT_GE(fixture.count_fault_point("integrity.rollback_started"), 1);
   EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
 }
 

@@ -53,6 +53,10 @@ class FaultySite {
         reason == fmt::format("it used results of {}, which is quarantined", view.audit_records->at(site_).address)) {
       return true;
     }
+    if (has_lacked_third_site_ && miscomputed_programs_.contains(program) &&
+        reason.ends_with("and no third site could run it")) {
+      return true;
+    }
     // If every result is wrong, the required audits precede the output, so a late verdict needs a lack of auditors.
     return miscomputed_programs_.contains(program) && (!always_errs_ || has_lacked_auditor_) &&
            reason.find(" computed a wrong result of ") != std::string_view::npos;
