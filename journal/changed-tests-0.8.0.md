@@ -94,10 +94,9 @@ A reviewer who wrote none of these changes read the removed and altered lines of
 
 After this review, `judge_river` closes only the edge that the second error names. The 600 rivers were not run again with that rule; the one of them that is known to need the second step still passes.
 
-Three more tests failed in the last full run, and were changed instead of the system:
+Two more checks failed in a later full run, and were wrong. A second review found the first as strict, and the second slightly weaker, since an earlier lack of a third site also excuses a later refusal.
 
 | Test | Cause | Change |
 |---|---|---|
-| `SlowSite.KeepsWorkingIfMostSitesAreAsSlow` | With 8 of 9 sites slow, it expected the limit of 3 suspensions to be reached, and 2 were. **The system has changed:** 8e58cc94 reaches 3 in all of seeds 1 to 8, and this code in three. With `max_tolerated_slowness=0` it is seven. Short series of overdue tasks are now tolerated on purpose, so that healthy sites are not suspended | It runs seeds 1 to 8. None may exceed 3, and one must reach it. That is stricter about the limit, and **weaker about detection** |
 | `DamagedTaskValue`, a durable item | The damaged value was also in a pending disk write, so the site exited after it began to revert, and its counter was lost. The output was right | It counts the fault point of the reversion |
 | `FalsificationSeeds`, 12000000228 | All sites but one left during a late dispute, so no third site could decide it, and the unverified output was refused | The check accepts that refusal, as it accepts such a failure: only if the program had a wrong result and a third site was lacking |

@@ -185,3 +185,16 @@ In a pool of over 64 sites, a newcomer now samples its tasks 1, 2 and 4, and no 
 A site may now be slow for as long as it has worked well, up to 3 s, before it suspends itself. With six sites that each in turn get a tenth of their core for 2.5 s,
 **simulated**, the suspensions fell from 3 to 6 to none, and the run time from 54 to 61 s to 44 to 45 s. A fixed 3 s for every site failed the two
 tests that a new slow site be suspended within 4 s. So a site without a record is judged as before.
+
+## The tolerance hid sites that are always slow
+
+`SlowSite.KeepsWorkingIfMostSitesAreAsSlow` failed: 2 of 8 slow sites were suspended, where the limit is 3. Such a site has overdue tasks only in short series, when the one fast site is idle. Between them it earned
+its full tolerance again. My first reaction was to call the test chaotic, and to require the limit in only one of eight seeds. The earlier code, which reached it in all eight, and a review showed that to be wrong.
+
+| Code | Seeds 1 to 8 that reach the limit |
+|---|---|
+| 8e58cc94 | 8 |
+| With the tolerance | 3 |
+| **A site that was spared must work well for 30 s before it earns further tolerance** | 8 |
+
+The test is unchanged.

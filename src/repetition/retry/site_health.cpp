@@ -16,6 +16,8 @@ constexpr Duration kMinWastedTime = 1s;
 /// An idle site forgets its wasted time at this fraction of the clock's rate.
 constexpr int kDecayDivisor = 100;
 constexpr Duration kFirstPeriod = 15s;
+/// After it was spared a suspension, a site must work well for this long before it earns further tolerance.
+constexpr Duration kToleranceDebt = 30s;
 constexpr Duration kMaxPeriod = 32min;
 constexpr int kHarmfulSlowdownScore = 3;
 constexpr int kMaxSlownessScore = 16;
@@ -32,7 +34,9 @@ void SiteHealth::record_success(Duration run_time) {
   wasted_time_ = std::max(wasted_time_ - run_time, Duration());
 }
 
-Duration SiteHealth::get_tolerated_time() const { return std::min(healthy_time_, parameters::max_tolerated_slowness); }
+Duration SiteHealth::get_tolerated_time() const {
+  return std::clamp(healthy_time_, Duration(), parameters::max_tolerated_slowness);
+}
 
 void SiteHealth::record_failure(TimePoint start_time, Duration run_time, const std::string& error) {
   if (count_wasted_run(start_time, std::max(run_time, kMinWastedTime))) {
@@ -41,8 +45,13 @@ void SiteHealth::record_failure(TimePoint start_time, Duration run_time, const s
 }
 
 void SiteHealth::record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description) {
-  if (count_wasted_run(start_time, run_time) && start_time >= waste_tolerance_end_time_) {
+  if (!count_wasted_run(start_time, run_time)) {
+    return;
+  }
+  if (start_time >= waste_tolerance_end_time_) {
     suspend_site(description, /*is_for_slowness=*/true);
+  } else {
+    healthy_time_ = -kToleranceDebt;
   }
 }
 

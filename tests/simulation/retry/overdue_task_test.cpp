@@ -162,21 +162,17 @@ TEST(SlowSite, RunsAVerifiedProgramThatHasNoOtherSecondSite) {
 }
 
 TEST(SlowSite, KeepsWorkingIfMostSitesAreAsSlow) {
-  // No seed may exceed the limit. Not every seed reaches it, since a short series of overdue tasks is tolerated.
-  std::vector<size_t> max_suspended_counts;
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    RetryFixture fixture(9, 100ms, seed);
-    fixture.select_fault = [](size_t index, const Task& /*task*/) {
-      return WorkerFault{.slowdown = index == 0 ? 1.0 : 5.0};
-    };
-    fixture.client.submit_program(RetryFixture::make_program("phases", 100, 1000));
-    size_t& max_count = max_suspended_counts.emplace_back();
-    for (int second = 0; second < 600; ++second) {
-      fixture.cluster.get_simulator().run_for(1s);
-      max_count = std::max(max_count, fixture.cluster.get_site(0).get_view().suspensions->size());
-    }
+  RetryFixture fixture(9, 100ms);
+  fixture.select_fault = [](size_t index, const Task& /*task*/) {
+    return WorkerFault{.slowdown = index == 0 ? 1.0 : 5.0};
+  };
+  fixture.client.submit_program(RetryFixture::make_program("phases", 100, 1000));
+  size_t max_suspended_count = 0;
+  for (int second = 0; second < 600; ++second) {
+    fixture.cluster.get_simulator().run_for(1s);
+    max_suspended_count = std::max(max_suspended_count, fixture.cluster.get_site(0).get_view().suspensions->size());
   }
-  EXPECT_EQ(std::ranges::max(max_suspended_counts), 3);
+  EXPECT_EQ(max_suspended_count, 3);
 }
 
 TEST(SlowSite, KeepsWorkingIfMostSitesBecomeSlowAtOnce) {
