@@ -1,5 +1,8 @@
 #include "catalog/program_migration.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/codec.h"
 #include "memory/record_key.h"
 
@@ -10,8 +13,11 @@ using catalog::ProgramPhase;
 
 constexpr const char* kOldRecordKeyPrefix = "p";
 constexpr const char* kOldStateKeyPrefix = "k";
-constexpr const char* kFormat8StateKeyPrefix = "K";
-constexpr uint32_t kFormat8ManifestMarker = 0;
+
+/// Disk formats 8 and 9 have the current types, and checkpoints that can no longer be read. The manifests of earlier
+/// formats start with a size instead of a marker.
+constexpr std::array kOutdatedStateKeyPrefixes{"K", "K9"};
+constexpr std::array kOutdatedManifestMarkers{uint32_t{0}, UINT32_MAX};
 
 /// Returns an unfinished program that is not durable to its submission.
 void restart_program(ProgramRecord& record, CheckpointState& state) {
@@ -137,15 +143,18 @@ std::vector<StoredProgram> load_programs(RecordJournal& journal, const RecordMap
   std::vector<StoredProgram> programs;
   for (const auto& [key, value] : select_records(records, ProgramRecord::kKeyPrefix)) {
     StoredProgram& program = programs.emplace_back(StoredProgram{decode<ProgramRecord>(value)});
-    const std::string old_state_key = make_record_key(kFormat8StateKeyPrefix, program.record.id);
-    if (const auto old_state = records.find(old_state_key); old_state != records.end()) {
-      program.checkpoint_state = decode<CheckpointState>(old_state->second);
-      restart_program(program.record, program.checkpoint_state);
-      journal.erase_record(old_state_key);
-      store_program(journal, program);
-    } else if (const auto state = records.find(make_record_key(CheckpointState::kKeyPrefix, program.record.id));
-               state != records.end()) {
+    if (const auto state = records.find(make_record_key(CheckpointState::kKeyPrefix, program.record.id));
+        state != records.end()) {
       program.checkpoint_state = decode<CheckpointState>(state->second);
+    }
+    for (const char* prefix : kOutdatedStateKeyPrefixes) {
+      const std::string old_state_key = make_record_key(prefix, program.record.id);
+      if (const auto old_state = records.find(old_state_key); old_state != records.end()) {
+        program.checkpoint_state = decode<CheckpointState>(old_state->second);
+        restart_program(program.record, program.checkpoint_state);
+        journal.erase_record(old_state_key);
+        store_program(journal, program);
+      }
     }
   }
   for (const auto& [key, value] : select_records(records, kOldRecordKeyPrefix)) {
@@ -168,7 +177,7 @@ ProgramManifest decode_manifest(const Message& message) {
   if (format_marker == ProgramManifest().format_marker) {
     return decode<ProgramManifest>(message);
   }
-  if (format_marker == kFormat8ManifestMarker) {
+  if (std::ranges::count(kOutdatedManifestMarkers, format_marker) != 0) {
     auto manifest = decode<ProgramManifest>(message);
     manifest.format_marker = ProgramManifest().format_marker;
     restart_program(manifest.record, manifest.state);

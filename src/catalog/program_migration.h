@@ -1,4 +1,4 @@
-// The migration of programs from the disk formats 1 to 8.
+// The migration of programs from the disk formats 1 to 9.
 //
 // A result, an upload and an unfinished durable program carry over whole. Any other unfinished program restarts from
 // its submission, with its id, inputs and deadline. Its checkpoint is dropped unread, and so are its frames and
@@ -9,7 +9,7 @@
 
 namespace neap {
 
-/// The stored types of the formats 1 to 7. They never change. Format 8 has the current types.
+/// The stored types of the formats 1 to 7. They never change. Formats 8 and 9 have the current types.
 namespace format7 {
 
 /// A ProgramStatus in the encoding of disk format 1.

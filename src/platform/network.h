@@ -10,7 +10,7 @@
 
 namespace neap {
 
-inline constexpr uint32_t kWireProtocolVersion = 9;
+inline constexpr uint32_t kWireProtocolVersion = 10;
 /// The network splits a larger message into fragments. A peer that announces a larger fragment is disconnected.
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 inline constexpr std::chrono::milliseconds kHandshakeOverloadDelay{100};

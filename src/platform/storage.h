@@ -13,7 +13,7 @@
 
 namespace neap {
 
-inline constexpr uint32_t kDiskFormatVersion = 9;
+inline constexpr uint32_t kDiskFormatVersion = 10;
 inline constexpr size_t kMaxKeyBytes = 400;
 inline constexpr size_t kMaxValueBytes = size_t{192} << 20;
 

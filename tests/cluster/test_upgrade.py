@@ -48,7 +48,9 @@ def check_restarts(cluster, results):
     assert "rolls back to its checkpoint" not in history
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0-format8"])
+@pytest.mark.parametrize(
+    "version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0-format8", "0.8.0-format9"]
+)
 @pytest.mark.parametrize("stop_method", HOSTS)
 def test_items_results_and_unfinished_programs_survive_an_upgrade(released_cluster, version, stop_method):
     cluster = released_cluster

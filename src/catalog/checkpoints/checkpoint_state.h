@@ -39,7 +39,7 @@ struct RunCheckpointState {
 };
 
 struct CheckpointState {
-  static constexpr const char* kKeyPrefix = "K9";  ///< With the first disk format whose checkpoints are readable.
+  static constexpr const char* kKeyPrefix = "K10";  ///< With the first disk format whose checkpoints are readable.
 
   /// Returns 0 if no run has a checkpoint.
   uint64_t get_last_checkpoint_number() const {
@@ -78,7 +78,7 @@ struct StoredInput {
 /// With the objects that it names, enough to resume a program whose catalog shard is gone: from its start, from a
 /// checkpoint, or from its result.
 struct ProgramManifest {
-  uint32_t format_marker = UINT32_MAX;  ///< It is 0 in disk format 8. Earlier manifests start with a size.
+  uint32_t format_marker = UINT32_MAX - 1;  ///< program_migration.cpp lists the markers of earlier disk formats.
   ProgramRecord record;
   std::vector<AttemptOutput> outputs;  ///< Empty from disk format 9 on.
   CheckpointState state;

@@ -10,7 +10,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 5;
+constexpr uint32_t kReleasedVersion = 6;
 
 /// Adds each type at namespace scope in `header_name`, without its comments.
 void add_type_definitions(Samples& samples, const std::string& header_name) {

@@ -12,7 +12,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 8;
+constexpr uint32_t kReleasedVersion = 9;
 
 TypeSamples build_record_samples() {
   TypeSamples types = build_shard_record_samples();

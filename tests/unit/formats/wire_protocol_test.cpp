@@ -21,7 +21,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 8;
+constexpr uint32_t kReleasedVersion = 9;
 
 void add_framing_samples(Samples& samples) {
   add_enumerators<Port>(samples);
