@@ -1,8 +1,6 @@
 #include "driver/program_run.h"
 
 #include <fmt/format.h>
-#include <neap/output_key.h>
-#include <neap/value.h>
 
 #include "driver/timing.h"
 
@@ -13,29 +11,9 @@ constexpr auto kWaitSlice = std::chrono::seconds(3);
 constexpr double kProgressIntervalS = 10;
 constexpr size_t kMaxExplanationLines = 10;
 
-std::string generate_chunk(const MeshSpec& mesh, uint64_t seed, uint32_t chunk) {
-  std::vector<uint64_t> words(mesh.chunk_word_count);
-  for (size_t index = 0; index < words.size(); ++index) {
-    words[index] = mesh.generate_word(seed, chunk, index);
-  }
-  return encode_value(words);
-}
-
 }  // namespace
 
-ProgramRun::ProgramRun(const ProgramSpec& spec, const MeshSpec& mesh, const std::filesystem::path& module_path)
-    : submission_{.module_path = module_path, .inputs = {{kSpecInputKey, encode_value(spec)}}} {
-  const SequentialResult expected = compute_sequential_result(spec);
-  work_amounts_ = expected.work_amounts;
-  for (const auto& [key, answer] : expected.answers) {
-    expected_output_.push_back({OutputKey(key).to_string(), encode_value(answer)});
-  }
-  for (uint32_t chunk = 0; chunk < mesh.chunk_count; ++chunk) {
-    submission_.inputs.push_back({MeshSpec::get_input_key(chunk), generate_chunk(mesh, spec.seed, chunk)});
-  }
-}
-
-void ProgramRun::submit_program(Client& client) { program_.id = client.submit_program(submission_); }
+void ProgramRun::submit_program(Client& client) { program_.id = client.submit_program(job_.submission); }
 
 void ProgramRun::wait_for_progress(Client& client, double deadline_s) {
   while (program_.total_units == 0 || program_.completed_units < program_.total_units) {

@@ -1,20 +1,18 @@
 #pragma once
 
-#include <neap/client.h>
-
-#include "driver/sequential.h"
+#include "driver/program_job.h"
 
 namespace neap::bench {
 
-/// One submission, and its expected output.
+/// The progress of one ProgramJob on a cluster.
 class ProgramRun {
  public:
   ProgramRun(Submission submission, std::vector<ProgramOutput> expected_output)
-      : submission_(std::move(submission)), expected_output_(std::move(expected_output)) {}
-  /// Computes the expected answers of the benchmark module, and generates its inputs.
-  ProgramRun(const ProgramSpec& spec, const MeshSpec& mesh, const std::filesystem::path& module_path);
+      : job_{std::move(submission), std::move(expected_output)} {}
+  ProgramRun(const ProgramSpec& spec, const MeshSpec& mesh, const std::filesystem::path& module_path)
+      : job_(make_program_job(spec, mesh, module_path)) {}
 
-  const std::vector<double>& get_work_amounts() const { return work_amounts_; }
+  const std::vector<double>& get_work_amounts() const { return job_.work_amounts; }
   /// The last state that was read.
   const ProgramInfo& get_program() const { return program_; }
 
@@ -23,14 +21,12 @@ class ProgramRun {
   void wait_for_progress(Client& client, double deadline_s);
   /// Throws if the program fails, or has not ended at `deadline_s`.
   void wait_for_output(Client& client, double deadline_s);
-  bool verify_answers() const { return output_ == expected_output_; }
+  bool verify_answers() const { return output_ == job_.expected_output; }
 
  private:
   void check_program(Client& client, double deadline_s) const;
 
-  Submission submission_;
-  std::vector<ProgramOutput> expected_output_;
-  std::vector<double> work_amounts_;
+  ProgramJob job_;
   ProgramInfo program_;
   std::vector<ProgramOutput> output_;
 };

@@ -36,13 +36,11 @@ uint32_t choose_block_row_count(uint32_t block_count) {
 
 }  // namespace
 
-SizedProgram size_program(const WorkloadContext& context, const ClusterResources& resources) {
-  const Options& options = context.options;
+SizedProgram size_program(const Options& options, const Schedule& schedule, const ClusterResources& resources) {
   const bool is_storm = options.workload == "join-storm";
   const double task_s = options.task_ms / 1e3;
   const auto choose_task_count = [&](double min_task_s) {
-    const double default_count =
-        context.schedule.get_default_work_s(resources.core_count) / std::max(task_s, min_task_s);
+    const double default_count = schedule.get_default_work_s(resources.core_count) / std::max(task_s, min_task_s);
     return divide_rounded(options.task_count.value_or(std::ceil(default_count)), is_storm ? 2 : 1);
   };
   const auto choose_padding_steps = [&](double kernel_s) -> uint64_t {

@@ -12,6 +12,6 @@ struct SizedProgram {
 };
 
 /// Chooses the parts of the workload's program, their task counts, their padding and the size of the mesh.
-SizedProgram size_program(const WorkloadContext& context, const ClusterResources& resources);
+SizedProgram size_program(const Options& options, const Schedule& schedule, const ClusterResources& resources);
 
 }  // namespace neap::bench

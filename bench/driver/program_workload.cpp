@@ -13,7 +13,7 @@ std::vector<double> ProgramWorkload::plan_work(const ClusterResources& resources
   if (!hosts.is_leader()) {
     return {};
   }
-  const SizedProgram program = size_program(context_, resources);
+  const SizedProgram program = size_program(context_.options, context_.schedule, resources);
   sizes_ = program.sizes;
   return run_.emplace(program.spec, program.mesh, context_.options.module_path).get_work_amounts();
 }

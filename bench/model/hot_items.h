@@ -2,7 +2,7 @@
 // by Zipf's law. A round's arrays start as zeros.
 #pragma once
 
-#include "model/random.h"
+#include "model/mesh.h"
 
 namespace neap::bench {
 

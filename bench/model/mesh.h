@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "model/random.h"
+#include "random.h"  // Not "model/random.h": the simulator has the flood model in its include path too.
 
 namespace neap::bench {
 

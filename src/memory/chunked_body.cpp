@@ -7,6 +7,10 @@
 namespace neap {
 namespace {
 
+/// A body up to this size is joined in one step once it is complete, which copies nothing if its chunks share their
+/// storage, as between simulated sites. A larger one is copied chunk by chunk, so that it is never held twice.
+constexpr size_t kMaxJoinedBytes = size_t{5} << 20U;
+
 /// Binds the checksums of `data` to their position in one body.
 uint64_t compute_checksum(const ChunkId& chunk, const Buffer& data) {
   return extend_checksum(derive_uid(chunk.version, chunk.index).low, std::as_bytes(data.get_checksums()));
@@ -41,7 +45,7 @@ bool ChunkedBody::add_chunk(const ChunkData& chunk) {
       chunk.checksum != compute_checksum(chunk.chunk, chunk.data)) {
     return false;
   }
-  if (get_chunk_count() == 1) {
+  if (size_ <= kMaxJoinedBytes) {
     chunks_[index] = chunk.data;
   } else {
     if (buffer_.empty()) {
@@ -53,6 +57,7 @@ bool ChunkedBody::add_chunk(const ChunkData& chunk) {
   }
   if (--missing_count_ == 0) {
     buffer_ = Buffer::join_parts(chunks_);
+    std::ranges::fill(chunks_, Buffer());
   }
   return true;
 }

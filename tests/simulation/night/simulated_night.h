@@ -71,6 +71,7 @@ struct NightOptions {
   std::vector<Incident> incidents;
   /// The events, and the fault points whose names contain one of these, are printed to stderr.
   std::vector<std::string> trace_patterns;
+  bool counts_messages = false;  ///< Adds the MessageCensus to the report.
 };
 
 /// Returns a report with fields of `neap bench --json`. `correct` means that every program succeeded, and

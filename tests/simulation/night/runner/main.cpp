@@ -5,6 +5,7 @@
 #include "driver/time_table.h"
 #include "night/module/tile_model.h"
 #include "night/simulated_night.h"
+#include "night/simulated_program.h"
 #include "parameters/batches.h"
 #include "parameters/placement.h"
 #include "parameters/replication.h"
@@ -40,7 +41,19 @@ struct CommandOptions {
 void add_options(CLI::App& app, CommandOptions& options) {
   app.option_defaults()->always_capture_default();
   bench::Options& benchmark = options.night.benchmark;
-  app.add_option("WORKLOAD", benchmark.workload, "As for neap bench")->check(CLI::IsMember({"night", "member"}));
+  app.add_option("WORKLOAD", benchmark.workload, "As for neap bench")
+      ->check(CLI::IsMember({"night", "member", "join-storm", "drain", "churn"}))
+      ->each([&options, &benchmark](const std::string& workload) {
+        if (workload != "night" && workload != "member") {
+          benchmark.worker_count = 1;
+          benchmark.time_scale.reset();
+          options.night.machine = kStormMachine;
+        }
+      });
+  app.add_option("--duration", benchmark.duration_s, "join-storm, drain, churn: seconds at efficiency 1")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--task-ms", benchmark.task_ms, "The same: mean task duration")->check(CLI::Range(1.0, 1e4));
+  app.add_option("--data-mib", benchmark.data_mib, "join-storm, churn: size of the mesh")->check(CLI::PositiveNumber);
   app.add_option("--sites", benchmark.site_count, "Peak number of sites")->check(CLI::Range(3, 4096));
   app.add_option("--workers", benchmark.worker_count, "Workers and cores of each site")->check(CLI::Range(1, 1024));
   app.add_option("--seed", benchmark.seed, "Generates the forecasts, the schedule and the simulation");
@@ -103,6 +116,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--timeline", options.timeline_patterns,
                  "Adds the counters whose names contain one of these to the timeline");
   app.add_option("--trace", options.night.trace_patterns, "Prints the fault points whose names contain one of these");
+  app.add_flag("--messages", options.night.counts_messages, "Counts the messages and their bytes by type");
   app.add_flag("--json", options.is_json, "Print one JSON object");
 }
 
@@ -214,6 +228,16 @@ void print_report(const Json& report, const std::vector<std::string>& timeline_p
   print_figures("counters", report.at("counters"));
   print_figures("gauge peaks", report.at("gauges"));
   print_timeline(report.at("coarse_timeline"), timeline_patterns);
+  fmt::print("first commit, s: {}\nmessages of a site, a second: {}\n", report.at("first_commit_s").dump(),
+             report.at("per_site").at("messages_per_s").dump());
+  for (const Json& type : report.value("messages", Json::array())) {
+    fmt::print("{:>7} messages {:>7}B {:>7} to one site  {}\n", format_figure("", type.at("count")),
+               format_figure("", type.at("byte_count")), format_figure("", type.at("max_site_count")),
+               type.value("type", ""));
+  }
+  if (!report.contains("forecasts")) {
+    return;
+  }
   print_stalls(report.at("stalls"));
   std::vector<Json> forecasts = report.at("forecasts");
   print_forecasts("largest", forecasts);
@@ -232,7 +256,9 @@ int main(int argc, char** argv) try {
   neap::add_options(app, options);
   CLI11_PARSE(app, argc, argv);
   neap::scale_round_parameters(options.night.forecast.round_stride);
-  const neap::cli::Json report = neap::simulate_night(neap::complete_options(options));
+  const neap::NightOptions night = neap::complete_options(options);
+  const neap::cli::Json report =
+      night.benchmark.runs_forecasts() ? neap::simulate_night(night) : neap::simulate_program(night);
   if (options.is_json) {
     fmt::print("{}\n", report.dump());
   } else {
