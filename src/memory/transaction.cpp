@@ -499,6 +499,28 @@ bool Transaction::offer_read(const ItemId& id, size_t max_bytes, std::vector<Ite
   return true;
 }
 
+bool Transaction::offer_write(const ItemId& id, std::vector<ItemSnapshot>& items) {
+  ItemSpace& space = memory_.private_items;
+  if (!space.is_owned(id) || pins_.find_pin(id) != nullptr) {
+    return false;
+  }
+  Item& item = space.get_item(id);
+  if (item.is_freed || !item.waits.empty() || !space.try_pinnable_permission(item, Permission::kWrite, {})) {
+    return false;
+  }
+  pins_.add_pin({&space, &item, Permission::kWrite});
+  observe_item(item, {id, AccessMode::kWrite});
+  items.push_back(std::move(snapshots_.back()));
+  snapshots_.pop_back();
+  return true;
+}
+
+void Transaction::select_writer(const ItemWrite& write, uint32_t FusedAnchor::*depth_offset) {
+  if (result_->has_keyed_fusion()) {
+    accessor_.depth = frame_depth_ + result_->fusion.anchors.at(&write - result_->writes.data()).*depth_offset;
+  }
+}
+
 void Transaction::select_call(const CallOrigin& origin) {
   if (result_->is_fused()) {
     accessor_.depth = frame_depth_ + origin.depth_offset;
@@ -542,6 +564,9 @@ Transaction::Status Transaction::check_deferred_reads() {
 }
 
 Transaction::Status Transaction::apply_result() {
+  if (commit_condition_ && !commit_condition_()) {
+    return Status::kStale;
+  }
   if (on_commit_) {
     on_commit_();
   }
@@ -574,6 +599,7 @@ Transaction::Status Transaction::apply_result() {
     }
     ItemSpace& space = get_space(write.item);
     Item& item = write.is_created ? space.create_item(write.item) : space.get_item(write.item);
+    select_writer(write, &FusedAnchor::last_depth_offset);
     record_access(item, {write.item, write.mode});
     if (write.is_freed || (write.body && !(item.state.value.exists && NEAP_HAS_DEFECT("lost_write")))) {
       space.set_value(item, write.is_freed ? std::nullopt : write.body);
@@ -672,6 +698,7 @@ bool Transaction::check_write(const ItemWrite& write) {
       return fail_access(write.item, "writes", "which is sealed: free it in an earlier frame, or delete it");
     }
   }
+  select_writer(write, &FusedAnchor::first_depth_offset);
   return check_depth(item, {write.item, write.mode});
 }
 

@@ -73,6 +73,9 @@ class Transaction : private ItemWaiter {
   /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
   /// it takes effect with the commit, which is kStale if the value is no longer current.
   bool offer_read(const ItemId& id, size_t max_bytes, std::vector<ItemSnapshot>& items);
+  /// For a task that fuses keyed frames: acquires the private item `id` for writing and appends its value to `items`,
+  /// unless that would have to wait.
+  bool offer_write(const ItemId& id, std::vector<ItemSnapshot>& items);
 
   /// Applies the writes and deltas of `result`, all or none, at the moment of kDone. `result` must live until then.
   Status commit_result(const TaskResult& result);
@@ -98,6 +101,8 @@ class Transaction : private ItemWaiter {
 
   /// `handler` is called once commit_result() has all permissions, before it applies the result.
   void set_commit_handler(Callback handler) { on_commit_ = std::move(handler); }
+  /// `is_current` is called at that moment too. If it returns false, the commit is kStale.
+  void set_commit_condition(absl::AnyInvocable<bool()> is_current) { commit_condition_ = std::move(is_current); }
 
  private:
   enum class Phase : uint8_t { kDeclared, kUndeclared, kCommit };
@@ -152,6 +157,8 @@ class Transaction : private ItemWaiter {
   void record_access(Item& item, const abi::Access& access);
   /// Makes `accessor_` the call of a fused task that `origin` names.
   void select_call(const CallOrigin& origin);
+  /// The same for the first or the last call that has made `write`, if the task fuses keyed frames.
+  void select_writer(const ItemWrite& write, uint32_t FusedAnchor::*depth_offset);
   abi::Access select_read(const FusedRead& read);
   Status check_fused_reads();
   Status check_deferred_reads();
@@ -163,6 +170,7 @@ class Transaction : private ItemWaiter {
   uint64_t frame_depth_ = accessor_.depth;
   absl::AnyInvocable<void(Status)> on_finished_;
   Callback on_commit_;
+  absl::AnyInvocable<bool()> commit_condition_;
   Phase phase_ = Phase::kDeclared;
   std::vector<Step> steps_;
   size_t next_step_ = 0;

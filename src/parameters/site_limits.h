@@ -33,6 +33,8 @@ struct SiteLimits {
   size_t max_key_range_count = size_t{2} << 20U;
   /// A microthread whose calls take longer does not run in fused tasks.
   Duration max_fused_call_time = std::chrono::microseconds(250);
+  /// The run time of a task that fuses keyed frames. Their tokens, and the tasks of other programs, wait for its end.
+  Duration max_keyed_fusion_time = std::chrono::milliseconds(32);
   /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.
   size_t min_lineage_bytes = size_t{16} << 10U;
   /// A buffer of this size is replicated once at most, however many records hold it, and may stay with its sender as a

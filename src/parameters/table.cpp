@@ -68,6 +68,7 @@ bool add_per_site_parameters() {
   NEAP_ADD_FIELD(site_limits, input_eviction_interval, 20ms, 1h);
   NEAP_ADD_FIELD(site_limits, max_backlog_frame_count, 2, 1048576);
   NEAP_ADD_FIELD(site_limits, max_fused_call_time, 0s, 1s);
+  NEAP_ADD_FIELD(site_limits, max_keyed_fusion_time, 0s, 1s);
   NEAP_ADD_FIELD(site_limits, min_lineage_bytes, 2 * kKibibyte, kGibibyte);
   NEAP_ADD_FIELD(site_limits, min_body_bytes, kKibibyte, 16 * kKibibyte);
   NEAP_ADD_FIELD(site_limits, min_loan_time, 500ms, 1h);

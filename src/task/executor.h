@@ -57,6 +57,8 @@ class Executor {
   virtual bool is_loading_module(const ProgramUid& /*program*/) const { return false; }
   /// Whether a task may be fused. The result of such a task does not list its calls.
   virtual bool can_fuse_tasks() const { return true; }
+  /// Whether that includes tasks with FusionPlan::keyed_frames.
+  virtual bool can_fuse_keyed_frames() const { return can_fuse_tasks(); }
   /// Whether equal inputs must give equal results in `program`, which is open and has had a result.
   virtual bool is_auditable(const ProgramUid& /*program*/) const { return true; }
   /// Called when `result` commits; a stale result never does. Returns an error message to fail the program.

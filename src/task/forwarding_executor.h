@@ -26,6 +26,7 @@ class ForwardingExecutor : public Executor {
   void interrupt_task(TaskId task) override { executor_.interrupt_task(task); }
   bool is_task_queued(TaskId task) const override { return executor_.is_task_queued(task); }
   std::string explain_task(TaskId task) const override { return executor_.explain_task(task); }
+  bool can_fuse_keyed_frames() const override { return can_fuse_tasks() && executor_.can_fuse_keyed_frames(); }
   bool is_auditable(const ProgramUid& program) const override { return executor_.is_auditable(program); }
   bool is_loading_module(const ProgramUid& program) const override { return executor_.is_loading_module(program); }
   bool can_fuse_tasks() const override { return executor_.can_fuse_tasks(); }

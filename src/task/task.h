@@ -60,15 +60,45 @@ constexpr bool is_fusible_access(const abi::Access& access) {
   return access.mode == AccessMode::kRead || (access.item.kind != ItemKind::kNamed && is_accumulation(access.mode));
 }
 
-/// Makes a task fused: after its own frame, it may run further frames for a few milliseconds (worker/fused_task.h). The
-/// calls only read, accumulate, create frames and send tokens, and they commit together.
+/// Returns the id of the frame that keyed tokens with these values address.
+FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key);
+
+/// A keyed frame of a FusionPlan. It is ready, or it waits for tokens that the task's calls may send.
+struct FusedFrame {
+  ItemId anchor;
+  uint64_t key = 0;
+  uint32_t depth_offset = 0;  ///< Of its filled slots, from the depth of the task's frame. It is 0 if that is deeper.
+  FrameSpec spec;
+  std::vector<std::optional<Buffer>> slots;
+};
+
+/// Makes a task fused: it runs several frames for some milliseconds, and they commit together. There are two kinds:
+///   - continuation frames that only read, accumulate, create frames and send tokens (worker/fused_task.h);
+///   - keyed frames of one microthread that write their own anchors (worker/keyed_fusion.h). Task::items are those
+///     anchors, and the task has no arguments or slots of its own.
 struct FusionPlan {
   uint64_t microthreads = 0;  ///< The bits of those that may run. If 0, the task is not fused.
-  uint64_t max_call_ns = 0;   ///< A longer call is slow. The task ends after a few times as long.
+  /// A longer call is slow, and the task ends after a few times as long. With `keyed_frames`, it limits the whole task.
+  uint64_t max_call_ns = 0;
   uint32_t max_call_count = 0;
-  std::vector<NewFrame> siblings;   ///< Frames with no slots, of the same depth as the task's.
-  std::vector<ItemSnapshot> items;  ///< All that the calls may read. No body is empty.
+  std::vector<NewFrame> siblings;        ///< Frames with no slots, of the same depth as the task's.
+  std::vector<ItemSnapshot> items;       ///< All that the calls may read. No body is empty.
+  std::vector<FusedFrame> keyed_frames;  ///< The first is the task's frame.
 };
+
+/// Omits empty `keyed_frames`, so that the stored audits of disk format 9 keep their encoding.
+template <class Archive>
+void serialize(Archive& archive, FusionPlan& plan) {
+  constexpr uint32_t kKeyedFlag = 1U << 31U;
+  uint32_t flagged_count = plan.max_call_count | (plan.keyed_frames.empty() ? 0 : kKeyedFlag);
+  archive(plan.microthreads, plan.max_call_ns, flagged_count, plan.siblings, plan.items);
+  if constexpr (requires { archive.get_remaining_bytes(); }) {
+    plan.max_call_count = flagged_count & ~kKeyedFlag;
+  }
+  if ((flagged_count & kKeyedFlag) != 0) {
+    archive(plan.keyed_frames);
+  }
+}
 
 /// A further frame of a batch.
 struct FollowerCall {
@@ -121,6 +151,7 @@ struct Task {
   uint8_t priority = 0;   ///< The idle cores of a site join the parallel loops of the tasks with the highest.
 
   bool is_fused() const { return fusion.microthreads != 0; }
+  bool has_keyed_fusion() const { return !fusion.keyed_frames.empty(); }
   bool may_use_output_blocks() const { return is_recomputable && !must_copy_outputs; }
   /// Returns the id under which the Executor must have opened the module. Audits have workers of their own.
   ProgramUid get_worker_group() const { return is_audit ? derive_uid(program, 0) : program; }
@@ -180,11 +211,41 @@ struct FusedRead {
   auto operator<=>(const FusedRead&) const = default;
 };
 
+/// One call of a task with FusionPlan::keyed_frames. Each count is its part of that list of the TaskResult.
+struct FusedCall {
+  uint32_t write_index = 0;  ///< Of its anchor, in TaskResult::writes.
+  uint32_t depth_offset = 0;
+  uint64_t key = 0;
+  uint32_t frame_count = 0;
+  uint32_t token_count = 0;
+  uint32_t keyed_token_count = 0;  ///< Without the tokens that later calls have consumed.
+  uint32_t output_count = 0;
+};
+
+struct KeyedTokenSize {
+  ItemId anchor;
+  uint64_t byte_count = 0;
+};
+
+/// The calls of such a task on one anchor.
+struct FusedAnchor {
+  uint32_t call_count = 0;
+  uint32_t first_depth_offset = 0;
+  uint32_t last_depth_offset = 0;
+  float progress = 0;                        ///< As in AnchorSample.
+  uint64_t run_time_ns = 0;                  ///< Of all of them, without further threads.
+  std::vector<KeyedTokenSize> keyed_tokens;  ///< All that the last one has sent.
+};
+
 struct FusionReport {
   uint32_t call_count = 0;
   uint32_t sibling_count = 0;      ///< This many of the first siblings have run.
   uint64_t slow_microthreads = 0;  ///< The bits of those with a call over FusionPlan::max_call_ns.
   std::vector<FusedRead> reads;    ///< No item is both here and in the deltas.
+  // These are for FusionPlan::keyed_frames.
+  std::vector<FusedCall> calls;      ///< In the order in which they ran.
+  std::vector<FusedAnchor> anchors;  ///< One for each of TaskResult::writes.
+  bool has_omitted_call = false;     ///< The task has ended before a call that fails, or that cannot be fused.
 };
 
 enum class TaskErrorKind : uint8_t {
@@ -227,6 +288,7 @@ struct TaskResult {
   uint64_t helper_time_ns = 0;      ///< The part of `run_time_ns` that parallel loops ran on further cores.
 
   bool is_fused() const { return fusion.call_count > 0; }
+  bool has_keyed_fusion() const { return !fusion.calls.empty(); }
   size_t get_call_count() const { return is_fused() ? fusion.call_count : 1 + followers.size(); }
 };
 

@@ -31,24 +31,23 @@ size_t AnchorPlacement::get_body_size(const ItemId& anchor) const {
 
 bool AnchorPlacement::is_resident(const ItemId& anchor) const { return anchors_.count_first_firings(anchor) > 1; }
 
-void AnchorPlacement::record_result(const ItemId& id, const TaskResult& result, bool is_awaited) {
+void AnchorPlacement::record_run(const ItemId& id, const AnchorRun& run, bool is_awaited) {
   ++frame_count_;
-  const Duration run_time(result.run_time_ns);
-  congestion_.record_frame(run_time, shard_.get_congested_time(), is_awaited);
+  congestion_.record_frame(run.run_time, shard_.get_congested_time(), is_awaited);
   AnchorTable::Anchor* anchor = anchors_.find_anchor(id);
   if (anchor == nullptr) {
     return;
   }
-  record_peers(id, result.keyed_tokens);
-  record_tokens(id, *anchor, result.keyed_tokens);
-  record_run_time(*anchor, result.anchor.steady_time_ns > 0 ? Duration(result.anchor.steady_time_ns)
-                                                            : std::max(run_time, Duration(1)));
-  const float weight = result.anchor.progress > 0 ? std::max(1 - result.anchor.progress, kMinWeight) : 1;
+  record_peers(id, run.keyed_tokens);
+  record_tokens(id, *anchor, run.keyed_tokens);
+  const Duration run_time = run.sample.steady_time_ns > 0 ? Duration(run.sample.steady_time_ns) : run.run_time;
+  record_run_time(*anchor, std::max(run_time / run.frame_count, Duration(1)));
+  const float weight = run.sample.progress > 0 ? std::max(1 - run.sample.progress, kMinWeight) : 1;
   if (const float step = std::exchange(anchor->attachment.weight, weight) - weight;
       step > 0 && anchor->local_run_count > 1) {
-    anchor->profile.progress_step = step;
+    anchor->profile.progress_step = step / static_cast<float>(run.frame_count);
   }
-  anchor->profile.thread_count = std::max<uint8_t>(result.useful_thread_count, 1);
+  anchor->profile.thread_count = std::max<uint8_t>(run.thread_count, 1);
   anchors_.update_load(id);
 }
 
@@ -84,9 +83,9 @@ void AnchorPlacement::record_run_time(AnchorTable::Anchor& anchor, Duration run_
   }
 }
 
-void AnchorPlacement::record_peers(const ItemId& id, std::span<const KeyedToken> tokens) {
+void AnchorPlacement::record_peers(const ItemId& id, std::span<const KeyedTokenSize> tokens) {
   const size_t peer_count = peer_frame_counts_.size();
-  for (const KeyedToken& token : tokens) {
+  for (const KeyedTokenSize& token : tokens) {
     if (is_sibling(id, token.anchor) && !items_.is_owned(token.anchor)) {
       peer_frame_counts_[{id.low, items_.get_probable_owner(token.anchor)}] = frame_count_;
     }
@@ -96,19 +95,20 @@ void AnchorPlacement::record_peers(const ItemId& id, std::span<const KeyedToken>
   }
 }
 
-void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedToken> tokens) {
+void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& anchor,
+                                    std::span<const KeyedTokenSize> tokens) {
   size_t max_byte_count = 0;
-  for (const KeyedToken& token : tokens) {
-    max_byte_count = std::max(max_byte_count, is_sibling(id, token.anchor) ? token.value.size() : 0);
+  for (const KeyedTokenSize& token : tokens) {
+    max_byte_count = std::max(max_byte_count, is_sibling(id, token.anchor) ? token.byte_count : 0);
   }
   std::vector<uint64_t>& indexes = anchor.attachment.neighbour_indexes;
   indexes.clear();
   anchor.is_interior = true;
   size_t byte_count = 0;
-  for (const KeyedToken& token : tokens) {
-    if (is_sibling(id, token.anchor) && token.value.size() * kMinorTokenRatio >= max_byte_count &&
+  for (const KeyedTokenSize& token : tokens) {
+    if (is_sibling(id, token.anchor) && token.byte_count * kMinorTokenRatio >= max_byte_count &&
         indexes.size() <= kMaxStencilReceiverCount) {
-      byte_count += token.value.size();
+      byte_count += token.byte_count;
       if (std::ranges::count(indexes, token.anchor.index) == 0) {
         indexes.push_back(token.anchor.index);
         anchor.is_interior = anchor.is_interior && anchors_.find_anchor(token.anchor) != nullptr;
@@ -123,7 +123,7 @@ void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& ancho
   if (anchor.profile.is_coupled) {
     last_coupled_key_ = id.low;
   } else if (is_resident(id) || anchors_.get_frame_count(id) > 1 ||
-             std::ranges::count(tokens, id, &KeyedToken::anchor) > 0) {
+             std::ranges::count(tokens, id, &KeyedTokenSize::anchor) > 0) {
     last_coupled_key_ = id.low;
     anchors_.couple_collection(id);
   }

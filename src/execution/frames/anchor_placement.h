@@ -22,6 +22,15 @@ struct MovedAnchor {
   AppendedField<std::optional<AnchorProfile>> profile = {};
 };
 
+/// The frames on one anchor that one task has run.
+struct AnchorRun {
+  uint32_t frame_count = 1;
+  Duration run_time{};  ///< Of all of them, as is the time in `sample`.
+  AnchorSample sample;
+  uint8_t thread_count = 1;
+  std::span<const KeyedTokenSize> keyed_tokens;  ///< Of the last one.
+};
+
 /// The soft state of one attempt in one shard.
 class AnchorPlacement {
  public:
@@ -35,8 +44,8 @@ class AnchorPlacement {
 
   size_t get_body_size(const ItemId& anchor) const;
   bool is_resident(const ItemId& anchor) const;
-  /// A frame on the anchor `id` has run. `is_awaited` says whether other shards wait for the frames of this one.
-  void record_result(const ItemId& id, const TaskResult& result, bool is_awaited);
+  /// `is_awaited` says whether other shards wait for the frames of this one.
+  void record_run(const ItemId& id, const AnchorRun& run, bool is_awaited);
   void record_reads(const ItemId& anchor, std::span<const ItemSnapshot> items);
   static void record_received_token(Frame& frame, const KeyedSlotToken& token);
   /// `frame` is keyed, and has just fired or arrived.
@@ -54,8 +63,8 @@ class AnchorPlacement {
   void import_anchor(const ItemId& anchor, MovedAnchor moved);
 
  private:
-  void record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedToken> tokens);
-  void record_peers(const ItemId& id, std::span<const KeyedToken> tokens);
+  void record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedTokenSize> tokens);
+  void record_peers(const ItemId& id, std::span<const KeyedTokenSize> tokens);
   void record_run_time(AnchorTable::Anchor& anchor, Duration run_time);
   bool is_recent(uint64_t frame_count) const;
 

@@ -53,11 +53,6 @@ void export_keyed_frame(const Frame& frame, std::vector<Message>& payloads) {
 
 }  // namespace
 
-FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key) {
-  const std::array<uint64_t, 5> words{anchor.high, anchor.low, anchor.index, microthread, key};
-  return hash_bytes(std::as_bytes(std::span(words)));
-}
-
 FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix,
                        const RecordMap& records, std::function<void()> on_ready)
     : platform_(services.platform),
@@ -176,7 +171,13 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
     if (placement_.is_resident(frame.header.anchor)) {
       resident_collection = frame.header.anchor.low;
     }
-    placement_.record_result(frame.header.anchor, result, is_coupled());
+    absl::InlinedVector<KeyedTokenSize, 16> token_sizes;
+    for (const KeyedToken& token : result.keyed_tokens) {
+      token_sizes.push_back({token.anchor, token.value.size()});
+    }
+    placement_.record_run(frame.header.anchor,
+                          {1, Duration(result.run_time_ns), result.anchor, result.useful_thread_count, token_sizes},
+                          is_coupled());
   }
   if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
       !result.frames.empty()) {

@@ -16,9 +16,6 @@
 
 namespace neap {
 
-/// Returns the id of the frame that keyed tokens with these values address.
-FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key);
-
 /// The replicated state of one attempt in one shard: frames, the tokens that fill them, and private items.
 ///
 /// A token for a continuation frame goes straight to the shard in its slot id, since such a frame moves only once it is

@@ -222,6 +222,12 @@ ReadyQueue::KeyedFrames::const_iterator ReadyQueue::find_keyed_frame(uint64_t co
   return first != keyed_.end() && std::get<0>(first->first) == collection ? first : keyed_.end();
 }
 
+void ReadyQueue::visit_keyed_frames(uint64_t collection, absl::FunctionRef<bool(Frame&)> visit_frame) const {
+  for (auto entry = find_keyed_frame(collection);
+       entry != keyed_.end() && std::get<0>(entry->first) == collection && visit_frame(*entry->second); ++entry) {
+  }
+}
+
 std::vector<Frame*> ReadyQueue::take_keyed_frames(std::span<const ItemId> anchors) {
   const absl::flat_hash_set<ItemId> anchor_set(anchors.begin(), anchors.end());
   std::vector<Frame*> frames;

@@ -68,6 +68,8 @@ class ReadyQueue {
 
   /// `collection` is the low word of the anchors' id.
   bool has_keyed_frame(uint64_t collection) const { return find_keyed_frame(collection) != keyed_.end(); }
+  /// Calls `visit_frame` for the keyed frames of `collection`, in their order, until it returns false.
+  void visit_keyed_frames(uint64_t collection, absl::FunctionRef<bool(Frame&)> visit_frame) const;
   /// Returns false if `frame` is not in the queue.
   bool take_keyed_frame(const Frame& frame);
   /// Returns the depth of the next keyed frame of the first collection, or 0 if there is none.

@@ -69,6 +69,8 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   void set_listener(ExecutorListener* listener) override;
   bool has_capacity() const override;
   uint64_t get_interrupting_microthreads(const ProgramUid& program) const override;
+  /// The models give a duration to each task, not to each call.
+  bool can_fuse_keyed_frames() const override { return false; }
   void submit_task(Task task) override;
   void resume_task(TaskId task, ItemSnapshot snapshot) override;
   void cancel_task(TaskId task) override;
