@@ -6,4 +6,5 @@ foreach(example IN ITEMS cholesky fibonacci histogram kmeans pipeline river runo
   install(TARGETS ${example} DESTINATION share/neap/modules)
 endforeach()
 install(DIRECTORY ../examples/calibration DESTINATION share/neap/examples PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ../examples/swmm DESTINATION share/neap/examples USE_SOURCE_PERMISSIONS)
 install(FILES ../scripts/demo.py neap.service site.toml DESTINATION share/neap)

@@ -60,3 +60,9 @@ def wait_until(predicate, description, timeout_s=120):
 
 def get_module_path(name):
     return BUILD_DIRECTORY / "modules" / f"{name}.so"
+
+
+def read_files(directory):
+    """Returns the contents of the files that `neap exec` has written for its runs, by relative path."""
+    paths = (path for path in Path(directory).rglob("*") if path.is_file() and path.name != ".job")
+    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}

@@ -5,7 +5,7 @@ import json
 import os
 import signal
 
-from commands import NEAP, run_command, start_command, wait_until
+from commands import NEAP, finish_command, run_command, start_command, wait_until
 from ports import HOST
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -131,6 +131,14 @@ class LocalCluster:
             self.signal_site(index, signal.SIGTERM)
         exit_codes = {index: self.wait_for_exit(index) for index in indices}
         assert not any(exit_codes.values()), f"exit codes by site: {exit_codes}"
+
+    def crash_and_leave_during(self, process):
+        """Kills a site that works on the program of `process`, and lets another leave. Returns the process's result."""
+        self.wait_until_site_commits(1)
+        self.kill_site(1)
+        self.wait_until_replicated()
+        self.terminate_sites(2)
+        return finish_command(process)
 
     def destroy(self):
         """Kills all processes, prints the ends of the logs, and returns the exit codes of sites that had crashed."""

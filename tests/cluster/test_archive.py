@@ -1,6 +1,7 @@
 """The release archive, unpacked away from the source and build directories."""
 
 import json
+import os
 import re
 import shutil
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from commands import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_command
+from commands import BUILD_DIRECTORY, SOURCE_DIRECTORY, read_files, run_command
 from continuous_load import ContinuousLoad
 
 # One process runs these tests, so that the archive is built once.
@@ -72,28 +73,64 @@ def test_demo_loads_only_bundled_libraries_and_glibc(archive_root, tmp_path):
     assert_only_glibc_is_external(re.findall(r"calling init: (.+)", trace), archive_root)
 
 
-def test_module_built_outside_the_repository_travels_to_all_sites(archive_root, start_cluster, tmp_path):
-    project = tmp_path / "project"
-    project.mkdir()
-    shutil.copy(SOURCE_DIRECTORY / "tests" / "modules" / "cli" / "continuous_load.cpp", project)
+def build_external_module(archive_root, project, languages, sources):
     (project / "CMakeLists.txt").write_text(
-        """
+        f"""
         cmake_minimum_required(VERSION 3.25)
-        project(External LANGUAGES CXX)
+        project(External LANGUAGES {languages})
         find_package(Neap REQUIRED)
-        neap_add_module(external SOURCES continuous_load.cpp)
+        neap_add_module(external SOURCES {sources})
         """
     )
     run_command("cmake", "-S", project, "-B", project / "build", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={archive_root}")
     run_command("cmake", "--build", project / "build")
+    return project / "build" / "external.so"
+
+
+def test_module_built_outside_the_repository_travels_to_all_sites(archive_root, start_cluster, tmp_path):
+    project = tmp_path / "project"
+    project.mkdir()
+    shutil.copy(SOURCE_DIRECTORY / "tests" / "modules" / "cli" / "continuous_load.cpp", project)
+    module = build_external_module(archive_root, project, "CXX", "continuous_load.cpp")
 
     cluster = start_cluster(2, program=archive_root / "bin" / "neap")
-    load = ContinuousLoad(cluster, module=project / "build" / "external.so")
+    load = ContinuousLoad(cluster, module=module)
     shutil.rmtree(project)
     cluster.start_sites(4)
     for index in range(4):
         cluster.wait_until_site_commits(index)
     load.finish_and_verify()
+
+
+@pytest.mark.skipif("NEAP_SWMM_DIR" not in os.environ, reason="NEAP_SWMM_DIR names no environment with SWMM")
+def test_swmm_ensemble_equals_its_local_run_while_sites_crash_and_leave(archive_root, start_cluster, tmp_path):
+    neap = archive_root / "bin" / "neap"
+    example = archive_root / "share/neap/examples/swmm"
+    arguments = ["--image", os.environ["NEAP_SWMM_DIR"], "--input", example / "case", "--each", example / "storms.csv"]
+    arguments += ["--output", "sewer.rpt", "--output", "sewer.out"]
+    arguments += ["--", "./run_member.sh", "{peak_mm_per_h}", "{rise_minutes}"]
+    cluster = start_cluster(5, program=neap)
+    cluster.wait_until_replicated()
+    process = cluster.start_command(neap, "exec", "--json", "--output-dir", "pool", *arguments, cwd=tmp_path)
+    assert json.loads(cluster.crash_and_leave_during(process).stdout)["is_verified"]
+    run_command(neap, "exec", "--local", "--workers", 2, "--output-dir", "local", *arguments, cwd=tmp_path)
+    files = read_files(tmp_path / "pool")
+    assert files == read_files(tmp_path / "local") and len(files) == 40 * 5
+    smallest, largest = (
+        float(re.search(rb"Flooding Loss \.+ +(\S+)", files[f"{run}/sewer.rpt"])[1]) for run in (0, 39)
+    )
+    assert smallest == 0 < largest
+
+
+def test_fortran_example_equals_its_local_run_while_sites_crash_and_leave(archive_root, start_cluster, tmp_path):
+    neap = archive_root / "bin" / "neap"
+    project = shutil.copytree(archive_root / "share/neap/examples/runoff", tmp_path / "project")
+    module = build_external_module(archive_root, project, "CXX Fortran", "runoff.cpp reservoirs.f90")
+    cluster = start_cluster(5, program=neap)
+    cluster.wait_until_replicated()
+    arguments = [module, "--", 50_000]
+    output = cluster.crash_and_leave_during(cluster.start_command(neap, "run", *arguments)).stdout
+    assert output == run_command(neap, "run", "--local", *arguments).stdout and len(output.splitlines()) == 50_000
 
 
 def test_archive_has_licence_notices(archive_root):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from commands import NEAP, finish_command, run_command, wait_until
+from commands import NEAP, finish_command, read_files, run_command, wait_until
 from ports import reserve_address
 
 
@@ -43,11 +43,6 @@ def write_files(directory, contents):
 def write_table(values):
     Path("rows.csv").write_text("value\n" + "".join(f"{value}\n" for value in values))
     return "--each", "rows.csv"
-
-
-def read_files(directory):
-    paths = (path for path in Path(directory).rglob("*") if path.is_file() and path.name != ".job")
-    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
 
 
 def list_processes(argument):
@@ -385,11 +380,7 @@ def test_results_equal_a_local_run_while_sites_crash_and_leave(start_cluster, pr
     cluster.wait_until_replicated()
     arguments = [*write_table(0.1 + index / 1000 for index in range(60)), "--", probe, "sleep", "{value}"]
     process = cluster.start_command(NEAP, "exec", "--json", "--output-dir", "pool", *arguments)
-    cluster.wait_until_site_commits(1)
-    cluster.kill_site(1)
-    cluster.wait_until_replicated()
-    cluster.terminate_sites(2)
-    assert json.loads(finish_command(process).stdout)["is_verified"]
+    assert json.loads(cluster.crash_and_leave_during(process).stdout)["is_verified"]
     run_locally(*arguments)
     assert read_files("pool") == read_files("out") and len(read_files("out")) == 60 * 3
 
