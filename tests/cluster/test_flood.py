@@ -78,7 +78,7 @@ def data_directory():
     return Path(os.environ["NEAP_DATA_DIR"]).resolve()
 
 
-def write_random_scenario(directory, seed):
+def write_random_scenario(directory, seed, **settings):
     """Rough terrain with NODATA, intermittent local storms, and tiles down to the width of a halo."""
     generator = random.Random(seed)
     slope_x, slope_y = generator.uniform(-1, 1), generator.uniform(-1, 1)
@@ -102,11 +102,14 @@ def write_random_scenario(directory, seed):
         tile_size=generator.choice([16, 40, 70]),
         steps_per_round=generator.choice([1, 4, 8, 16, 64]),
         **({"storms": storms} if seed % 4 else {}),
+        **settings,
     )
 
 
-def test_tiled_run_equals_sequential_driver(tmp_path):
-    reports = compare_local_with_sequential([write_random_scenario(tmp_path, seed) for seed in range(16)], tmp_path)
+@pytest.mark.parametrize("rounds_per_exchange", [1, 2])
+def test_tiled_run_equals_sequential_driver(tmp_path, rounds_per_exchange):
+    scenarios = [write_random_scenario(tmp_path, seed, rounds_per_exchange=rounds_per_exchange) for seed in range(16)]
+    reports = compare_local_with_sequential(scenarios, tmp_path)
     assert sum(report["max_depth_m"] > 0.01 for report in reports) >= 14
 
 

@@ -50,7 +50,15 @@ Strip plan_strip(const PatchRound& round, int index, UpdateCounts& counts) {
   const int step_count = round.plan.window.step_count;
   const Box& cells = round.input.cells;
   Strip strip{.index = index, .owned = {get_strip_columns(cells, index), cells.rows}};
-  strip.window = intersect(dilate(strip.owned, step_count), round.plan.grid.get_model_box());
+  strip.output = strip.owned;
+  if (round.next_halos != nullptr) {
+    const auto [columns, rows] = round.next_halos->get_outer_box();
+    const bool is_last = index + 1 == get_strip_count(cells);
+    strip.output = {{index == 0 ? columns.begin : strip.owned.columns.begin,
+                     std::max(is_last ? columns.end : 0, strip.owned.columns.end)},
+                    rows};
+  }
+  strip.window = intersect(dilate(strip.output, step_count), round.plan.grid.get_model_box());
   const std::vector<Interval> sources = find_source_columns(round, index, strip.window);
   const auto row_count = static_cast<int>(sources.size());
   std::vector<int> begins(row_count, INT_MAX);
@@ -97,13 +105,7 @@ void RoundResult::add_result(const RoundResult& other) {
     sums.resize(terms.size());
     std::ranges::transform(sums, terms, sums.begin(), std::plus());
   };
-  const auto& [max_depth, rain_volume, inflow_volume, initial_volume, loss_volume, wet_box] = other.report;
-  report.max_depth = std::max(report.max_depth, max_depth);
-  report.rain_volume += rain_volume;
-  report.inflow_volume += inflow_volume;
-  report.initial_volume += initial_volume;
-  report.loss_volume += loss_volume;
-  report.wet_box = enclose(report.wet_box, wet_box);
+  report.add_report(other.report);
   update_counts.add_counts(other.update_counts);
   add_terms(step_outflows, other.step_outflows);
   std::ranges::transform(edge_outflows, other.edge_outflows, edge_outflows.begin(), std::plus());

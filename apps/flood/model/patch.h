@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "model/computed_halos.h"
 #include "model/features.h"
 #include "model/packed_flow.h"
 #include "model/patch_state.h"
@@ -19,13 +20,15 @@ namespace flood {
 constexpr int get_halo_width(int step_count) { return step_count + 1; }
 
 /// Returns the box that the rasters of a PatchInput cover.
-inline Box get_bed_box(const Box& cells, int step_count) {
-  return dilate({align_to_blocks(dilate(cells.columns, step_count)), dilate(cells.rows, step_count)}, 1);
+inline Box get_bed_box(const Box& cells, int halo_width) {
+  const Box computed_cells = dilate(cells, halo_width - 1);
+  return dilate({align_to_blocks(computed_cells.columns), computed_cells.rows}, 1);
 }
 
 /// What a patch needs of the terrain. The lists are sorted by row.
 struct PatchInput {
   Box cells;
+  Box bed_box;
   std::span<const float> bed_m;
   std::span<const float> roughness;  ///< See PatchFeatures.
   std::span<const float> rain_cell_indexes;
@@ -44,6 +47,16 @@ struct RoundReport {
   uint64_t initial_volume = 0;
   uint64_t loss_volume = 0;
   Box wet_box;  ///< Contains the cells that can change without rain, at the end of the round.
+
+  /// Adds the report of other cells in the same round.
+  void add_report(const RoundReport& other) {
+    max_depth = std::max(max_depth, other.max_depth);
+    rain_volume += other.rain_volume;
+    inflow_volume += other.inflow_volume;
+    initial_volume += other.initial_volume;
+    loss_volume += other.loss_volume;
+    wet_box = enclose(wet_box, other.wet_box);
+  }
 };
 
 /// Numbers of steps of single cells.
@@ -83,12 +96,17 @@ struct PatchRound {
   std::span<const Halo> halos;
   /// It may be `old_state` if that has the dense layout.
   StateWriter& new_state;
-  /// The round writes the changes of these, while the cells are in the cache.
+  /// The rounds of a task write the changes of these, while the cells are in the cache.
   std::span<SentHalo> sent_halos = {};
   /// A round that is in place needs a sequential one.
   const RoundExecutor& executor = kSequentialExecutor;
   const Flow* initial_bank_factors = nullptr;  ///< Of a resumed round. See SavedFlow.
   Flow* saved_bank_factors = nullptr;
+  /// Among the rounds of a task. The states between them are not released.
+  bool is_first_of_task = true;
+  bool is_last_of_task = true;
+  /// If not null, the round also computes this from `halos`, which are then twice as wide as it needs.
+  ComputedHalos* next_halos = nullptr;
 
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
   /// Returns the water that the round adds to the dry old state, if it is the first.

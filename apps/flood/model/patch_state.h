@@ -58,7 +58,7 @@ struct SentHalo {
 
 /// Narrower strips repeat more halo work, and wider ones miss the caches more often (journal/flood-kernel.md).
 inline constexpr int kMaxStripWidth = 800;
-static_assert(kMaxStripWidth + 2 * (kMaxStepsPerRound + kBlockWidth) < kBlockSetSize * kBlockWidth);
+static_assert(kMaxStripWidth + 2 * (kMaxStepsPerRound + 2 * kBlockWidth) < kBlockSetSize * kBlockWidth);
 
 /// A patch advances in strips of columns, whose rows stay in the L2 cache for a whole round.
 int get_strip_count(const Box& cells);

@@ -21,16 +21,16 @@ struct RangeResult {
 std::vector<int> divide_rows(const Strip& strip, int step_count) {
   std::vector<int> bounds;
   int cost = kPartCost;
-  for (int row = strip.owned.rows.begin; row < strip.owned.rows.end; ++row) {
+  for (int row = strip.output.rows.begin; row < strip.output.rows.end; ++row) {
     if (cost >= kPartCost) {
       bounds.push_back(row);
       cost = 0;
     }
     // Since cuts are slanted, the last range also has the work of both halos.
-    const int weight = row + step_count >= strip.owned.rows.end ? 2 : 1;
+    const int weight = row + step_count >= strip.output.rows.end ? 2 : 1;
     cost += kRowCost + weight * strip.get_active_columns(row).get_length();
   }
-  bounds.push_back(strip.owned.rows.end);
+  bounds.push_back(strip.output.rows.end);
   return bounds;
 }
 
@@ -39,8 +39,15 @@ void copy_arrivals(const PatchRound& round, size_t first_part, size_t part, size
   const std::span<const Arrival> arrivals = round.old_state.get_arrivals();
   const auto get_index = [&](size_t bound) { return arrivals.size() * bound / part_count; };
   round.new_state.set_arrivals(get_index(part), arrivals.first(get_index(part + 1)).subspan(get_index(part)));
-  for (const Arrival* start : {arrivals.data(), round.new_state.get_arrivals().data()}) {
+  const auto release_arrivals = [&](const StateView& state) {
+    const Arrival* start = state.get_arrivals().data();
     round.executor.release_bytes(start + get_index(first_part), start + get_index(part + 1));
+  };
+  if (round.is_first_of_task) {
+    release_arrivals(round.old_state);
+  }
+  if (round.is_last_of_task) {
+    release_arrivals(round.new_state);
   }
 }
 

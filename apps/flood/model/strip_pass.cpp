@@ -35,14 +35,35 @@ std::byte* get_plane_bytes(RowBuffer& buffer, Plane plane, int index) {
   return static_cast<std::byte*>(planes[static_cast<int>(plane)]) + index * sizeof(Word);
 }
 
-/// Inlines the copy of a west or east halo's row.
+/// The rows of west and east halos are too short for a call, so it copies whole blocks, and the last two may overlap.
 [[gnu::always_inline]] inline void copy_words(void* destination, const void* source, int count) {
-  if (count == kBlockWidth) {
-    std::memcpy(destination, source, kBlockWidth * sizeof(Word));
-  } else if (count == kBlockWidth + 1) {
-    std::memcpy(destination, source, (kBlockWidth + 1) * sizeof(Word));
-  } else {
+  if (count < kBlockWidth) {
     std::memcpy(destination, source, count * sizeof(Word));
+    return;
+  }
+  for (int end = kBlockWidth; end < count + kBlockWidth; end += kBlockWidth) {
+    const int offset = std::min(end, count) - kBlockWidth;
+    std::memcpy(static_cast<Word*>(destination) + offset, static_cast<const Word*>(source) + offset,
+                kBlockWidth * sizeof(Word));
+  }
+}
+
+/// Returns the word at `index` of a buffer's `plane` as a state stores it.
+Word read_rounded_word(const std::byte* words, int index, Plane plane) {
+  const Word unit = 1 << get_zero_bit_count(plane);
+  Word word = 0;
+  std::memcpy(&word, words + index * sizeof(Word), sizeof(Word));
+  return (word + unit / 2) & -unit;
+}
+
+/// Copies the part of `halo` within `columns` of `row` to the words that `get_destination(plane, column)` returns.
+[[gnu::always_inline]] inline void copy_halo_row(const Halo& halo, Interval columns, int row,
+                                                 const auto& get_destination) {
+  if (const Interval part = intersect(columns, halo.box.columns); halo.box.rows.contains(row) && !part.is_empty()) {
+    for (const Plane plane : kFlowPlanes) {
+      copy_words(get_destination(plane, part.begin), &halo.words[get_halo_offset(halo.box, plane, part.begin, row)],
+                 part.get_length());
+    }
   }
 }
 
@@ -57,7 +78,7 @@ StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& ov
       buffers_(ring.get_buffers(round.plan.window.step_count)),
       result_(result),
       step_count_(round.plan.window.step_count),
-      bed_box_(get_bed_box(round.input.cells, round.plan.get_whole_window().step_count)),
+      bed_box_(round.input.bed_box),
       first_column_(align_to_blocks(strip.window.columns).begin - kBlockWidth) {
   const TimeWindow window = round.plan.window;
   for (int step = 0; step <= step_count_; ++step) {
@@ -88,23 +109,16 @@ void StripPass::load_flow(int row, Interval columns, RowBuffer& buffer) {
     round_.kernels.load_flow(buffer, get_indexes(stored), round_.old_state.get_cells(stored.begin, row));
     clear_flow({stored.end, columns.end});
   }
-  const auto load_halo = [&](const Halo& halo) {
-    const Interval part = intersect(columns, halo.box.columns);
-    if (halo.box.rows.contains(row) && !part.is_empty()) {
-      for (const Plane plane : kFlowPlanes) {
-        copy_words(get_destination(plane, part.begin), &halo.words[get_halo_offset(halo.box, plane, part.begin, row)],
-                   part.get_length());
-      }
-    }
-  };
-  load_halo(overwritten_);
-  std::ranges::for_each(round_.halos, load_halo);
+  copy_halo_row(overwritten_, columns, row, get_destination);
+  for (const Halo& halo : round_.halos) {
+    copy_halo_row(halo, columns, row, get_destination);
+  }
 }
 
 void StripPass::load_row(int row, RowBuffer& buffer) {
   const Interval active_columns = get_active_columns(row);
   const Interval changed_columns = strip_.get_changed_columns(row);
-  get_row(row) = {&buffer, active_columns, get_owned_rows().contains(row) ? changed_columns : Interval{},
+  get_row(row) = {&buffer, active_columns, get_range_rows().contains(row) ? changed_columns : Interval{},
                   changed_columns};
   const Interval read_columns =
       enclose(active_columns, enclose(get_active_columns(row - 1), get_active_columns(row + 1)));
@@ -121,7 +135,7 @@ void StripPass::load_row(int row, RowBuffer& buffer) {
   if (!active_columns.is_empty()) {
     load_terrain(row);
   }
-  if (get_owned_rows().contains(row)) {
+  if (get_range_rows().contains(row)) {
     sample_probes(0, get_row(row));
   }
 }
@@ -180,9 +194,9 @@ void StripPass::exchange_cut_rows(int step, int row) {
 }
 
 [[gnu::always_inline]] inline void StripPass::advance_step(int step, int row, PrefetchRange prefetch_range) {
-  // The cells on which the owned cells still depend.
+  // The cells on which the output still depends.
   const int margin = step_count_ - step;
-  const Box box{align_to_blocks(dilate(strip_.owned.columns, margin)), dilate(get_owned_rows(), margin)};
+  const Box box{align_to_blocks(dilate(strip_.output.columns, margin)), dilate(get_range_rows(), margin)};
   const Row& north = get_row(row - 1);
   const Row& centre = get_row(row);
   const Interval north_columns = box.rows.contains(row - 1) ? intersect(north.active_columns, box.columns) : Interval{};
@@ -236,13 +250,24 @@ const StateView& StripPass::copy_unchanged_cells(int row) {
 }
 
 void StripPass::store_row(int row) {
+  stop_closed_outlets(row);
+  if (strip_.owned.rows.contains(row)) {
+    store_own_cells(row);
+  }
+  if (round_.is_last_of_task) {
+    subtract_sent_cells(row);
+  }
+  if (round_.next_halos != nullptr) {
+    store_next_halos(row);
+  }
+}
+
+void StripPass::store_own_cells(int row) {
   const StateView& earlier_state = round_.is_in_place() ? round_.old_state : copy_unchanged_cells(row);
   const Interval columns = get_row(row).changed_columns;
   if (columns.is_empty()) {
     return;
   }
-  stop_closed_outlets(row);
-  subtract_sent_cells(row);
   result_.update_counts.owned += columns.get_length() * step_count_;
   StateWriter& state = round_.new_state;
   RowBuffer& buffer = *get_row(row).buffer;
@@ -266,39 +291,75 @@ void StripPass::store_row(int row) {
   result_.report.wet_box = enclose(result_.report.wet_box, {wet_columns, {row, row + 1}});
 }
 
+void StripPass::store_next_halos(int row) {
+  const Row& entry = get_row(row);
+  for (SentHalo& side : round_.next_halos->get_sides()) {
+    const Interval columns = intersect(side.box.columns, strip_.output.columns);
+    if (!side.box.rows.contains(row) || columns.is_empty()) {
+      continue;
+    }
+    const auto get_destination = [&](Plane plane, int column) { return side.get_words(plane, column, row); };
+    const Interval changed = intersect(columns, entry.active_columns);
+    if (changed != columns) {
+      for (const Plane plane : kFlowPlanes) {
+        std::fill_n(get_destination(plane, columns.begin), columns.get_length(), 0);
+      }
+      for (const Halo& halo : round_.halos) {
+        copy_halo_row(halo, columns, row, get_destination);
+      }
+    }
+    if (changed.is_empty()) {
+      continue;
+    }
+    for (const Plane plane : kFlowPlanes) {
+      const std::byte* __restrict source = get_plane_bytes(*entry.buffer, plane, get_index(changed.begin));
+      Word* __restrict words = get_destination(plane, changed.begin);
+      for (int index = 0; index < changed.get_length(); ++index) {
+        words[index] = read_rounded_word(source, index, plane);
+      }
+    }
+  }
+}
+
 void StripPass::save_sent_cells(int row) {
+  const Row& entry = get_row(row);
   for (SentHalo& halo : round_.sent_halos) {
     const Interval columns = intersect(halo.box.columns, strip_.owned.columns);
     if (!halo.box.rows.contains(row) || columns.is_empty()) {
       continue;
     }
-    const Interval changed = intersect(columns, get_row(row).changed_columns);
+    const bool is_loaded = intersect(columns, entry.changed_columns) == columns;
     for (const Plane plane : kFlowPlanes) {
-      if (changed != columns) {
-        std::fill_n(halo.get_words(plane, columns.begin, row), columns.get_length(), 0);
-      }
-      if (!changed.is_empty()) {
-        copy_words(halo.get_words(plane, changed.begin, row),
-                   get_plane_bytes(*get_row(row).buffer, plane, get_index(changed.begin)), changed.get_length());
+      Word* words = halo.get_words(plane, columns.begin, row);
+      if (is_loaded) {
+        copy_words(words, get_plane_bytes(*entry.buffer, plane, get_index(columns.begin)), columns.get_length());
+      } else {
+        round_.old_state.copy_row(plane, columns, row, words);
       }
     }
   }
 }
 
 void StripPass::subtract_sent_cells(int row) {
+  const Row& entry = get_row(row);
+  std::array<Word, kMaxStripWidth> stored_words;
   for (SentHalo& halo : round_.sent_halos) {
-    const Interval changed = intersect(halo.box.columns, get_row(row).changed_columns);
-    if (!halo.box.rows.contains(row) || changed.is_empty()) {
+    // The cells that the new state does not store have always been 0.
+    const Interval columns =
+        intersect(intersect(halo.box.columns, strip_.owned.columns), round_.new_state.get_stored_columns(row));
+    if (!halo.box.rows.contains(row) || columns.is_empty()) {
       continue;
     }
+    const bool is_loaded = intersect(columns, entry.changed_columns) == columns;
     for (const Plane plane : kFlowPlanes) {
-      const Word unit = 1 << get_zero_bit_count(plane);
-      const std::byte* __restrict source = get_plane_bytes(*get_row(row).buffer, plane, get_index(changed.begin));
-      Word* __restrict words = halo.get_words(plane, changed.begin, row);
-      for (int index = 0; index < changed.get_length(); ++index) {
-        Word word = 0;
-        std::memcpy(&word, source + index * sizeof(Word), sizeof(Word));
-        words[index] = ((word + unit / 2) & -unit) - words[index];
+      if (!is_loaded) {
+        round_.new_state.copy_row(plane, columns, row, stored_words.data());
+      }
+      const std::byte* __restrict source = is_loaded ? get_plane_bytes(*entry.buffer, plane, get_index(columns.begin))
+                                                     : std::as_bytes(std::span(stored_words)).data();
+      Word* __restrict words = halo.get_words(plane, columns.begin, row);
+      for (int index = 0; index < columns.get_length(); ++index) {
+        words[index] = read_rounded_word(source, index, plane) - words[index];
       }
     }
   }
@@ -316,8 +377,11 @@ void StripPass::save_overwritten_cells(int row) {
 [[gnu::always_inline, gnu::flatten]] inline void StripPass::prefetch_halos(int loaded_row, int stored_row) const {
   const auto prefetch_row = [&](const Box& box, const Word* words, int row) {
     if (box.rows.contains(row)) {
+      const int first_column = std::max(box.columns.begin, box.columns.end - 3 * kBlockWidth);
       for (const Plane plane : kFlowPlanes) {
-        __builtin_prefetch(words + get_halo_offset(box, plane, box.columns.end - 1, row), 0, 2);
+        for (int column = box.columns.end - 1; column >= first_column; column -= kBlockWidth) {
+          __builtin_prefetch(words + get_halo_offset(box, plane, column, row), 0, 2);
+        }
       }
     }
   };
@@ -325,22 +389,35 @@ void StripPass::save_overwritten_cells(int row) {
     prefetch_row(halo.box, halo.words, loaded_row);
   }
   for (const SentHalo& halo : round_.sent_halos) {
-    for (const int row : {loaded_row, stored_row}) {
-      prefetch_row(halo.box, halo.words.data(), row);
+    if (round_.is_first_of_task) {
+      prefetch_row(halo.box, halo.words.data(), loaded_row);
+    }
+    if (round_.is_last_of_task) {
+      prefetch_row(halo.box, halo.words.data(), stored_row);
+    }
+  }
+  if (round_.next_halos != nullptr) {
+    for (const SentHalo& side : round_.next_halos->get_sides()) {
+      prefetch_row(side.box, side.words.data(), stored_row);
     }
   }
 }
 
 void StripPass::release_state_rows(const StateView& state, int row) const {
-  round_.executor.release_bytes(state.get_row_start(begin_.row), state.get_row_start(row));
+  if (strip_.owned.rows.contains(row)) {
+    round_.executor.release_bytes(state.get_row_start(std::max(begin_.row, strip_.owned.rows.begin)),
+                                  state.get_row_start(row));
+  }
 }
 
 void StripPass::release_loaded_rows(int row) const {
-  release_state_rows(round_.old_state, row);
+  if (round_.is_first_of_task) {
+    release_state_rows(round_.old_state, row);
+  }
   const PatchInput& input = round_.input;
   for (const std::span<const float> raster :
        {input.bed_m, input.roughness, input.rain_cell_indexes, input.loss_rates}) {
-    if (const int column = bed_box_.columns.begin; !raster.empty()) {
+    if (const int column = bed_box_.columns.begin; round_.is_last_of_task && !raster.empty()) {
       round_.executor.release_bytes(&raster[bed_box_.get_offset(column, begin_.row)],
                                     &raster[bed_box_.get_offset(column, row)]);
     }
@@ -367,8 +444,10 @@ std::vector<Arrival> StripPass::advance_rows(RowBound begin, const std::function
       set_bank_factors(row - 1);
     }
     const bool is_release_row = releases_rows && row % kReleaseRowCount == 0;
-    if (get_owned_rows().contains(row)) {
-      save_sent_cells(row);
+    if (get_range_rows().contains(row)) {
+      if (round_.is_first_of_task) {
+        save_sent_cells(row);
+      }
       save_overwritten_cells(row);
       if (is_release_row) {
         release_loaded_rows(row);
@@ -391,9 +470,9 @@ std::vector<Arrival> StripPass::advance_rows(RowBound begin, const std::function
     if (begin.cut != nullptr && stored_row == begin.row - 1) {
       begin.cut->mark_complete();
     }
-    if (get_owned_rows().contains(stored_row)) {
+    if (get_range_rows().contains(stored_row)) {
       store_row(stored_row);
-      if (is_release_row) {
+      if (is_release_row && round_.is_last_of_task) {
         release_state_rows(round_.new_state, stored_row);
       }
     }

@@ -14,7 +14,8 @@ namespace flood {
 struct Strip {
   int index = 0;
   Box owned;   ///< Whole blocks.
-  Box window;  ///< The owned cells and the halo.
+  Box output;  ///< The owned cells, and those of PatchRound::next_halos beside them.
+  Box window;  ///< The output and its halo.
   /// For each row of `window`, whole blocks that contain the cells that may change.
   std::vector<Interval> active_columns;
 
@@ -65,7 +66,7 @@ class StripPass {
     return {get_index(columns.begin), get_index(columns.end)};
   }
 
-  /// The rows of the strip above the halo of the owned rows count as inactive.
+  /// The rows of the strip above the halo of the range count as inactive.
   [[nodiscard]] Interval get_active_columns(int row) const {
     return row >= begin_.row - step_count_ ? strip_.get_active_columns(row) : Interval{};
   }
@@ -77,7 +78,8 @@ class StripPass {
     return (begin_.cut == nullptr || row > get_cut_row(begin_, step)) &&
            (end_.cut == nullptr || row <= get_cut_row(end_, step));
   }
-  [[nodiscard]] Interval get_owned_rows() const { return {begin_.row, end_.row}; }
+  /// Returns the rows of the strip's output that this range stores.
+  [[nodiscard]] Interval get_range_rows() const { return {begin_.row, end_.row}; }
 
   void load_row(int row, RowBuffer& buffer);
   void load_flow(int row, Interval columns, RowBuffer& buffer);
@@ -91,11 +93,13 @@ class StripPass {
   /// Returns a state that stores the changed cells with their old values.
   const StateView& copy_unchanged_cells(int row);
   void store_row(int row);
-  /// These two set a row of the sent halos to its old flow once it is loaded, and to its change before it is stored.
+  void store_own_cells(int row);
+  void store_next_halos(int row);
+  /// These two set a row of the sent halos to its old flow once it is loaded, and to its change once it is stored.
   void save_sent_cells(int row);
   void subtract_sent_cells(int row);
   void save_overwritten_cells(int row);
-  /// These two release the owned rows before `row`, which the pass has just left in the cache.
+  /// These two release the range's rows before `row`, which the pass has just left in the cache.
   void release_loaded_rows(int row) const;
   void release_state_rows(const StateView& state, int row) const;
 

@@ -26,6 +26,19 @@ constexpr double kMinTallTileSurplus = 1.5;
 /// A member with more ordinary tiles is likely to span sites. It waits for tokens in each round, and keeps short tasks.
 constexpr double kMaxTallMemberTileCount = 32;
 constexpr double kTallTileHeightFactor = 2;
+/// A second round between exchanges halves the tasks and the waits for tokens, and repeats 4% more updates in tiles of
+/// this size. That pays for a member of so many tiles that it spans sites (journal/two-rounds-per-exchange.md).
+constexpr double kMinTwoRoundTileCellCount = 500'000;
+constexpr double kMinTwoRoundTileCount = 12;
+
+int select_rounds_per_exchange(const Forecast& forecast, const TilingOptions& options, double tile_cell_count) {
+  const auto cell_count = static_cast<double>(forecast.grid.get_model_box().get_cell_count());
+  const bool is_large = options.is_in_batch && options.tile_size == 0 && tile_cell_count >= kMinTwoRoundTileCellCount &&
+                        cell_count >= kMinTwoRoundTileCount * tile_cell_count;
+  const int automatic_count = is_large ? kMaxRoundsPerExchange : 1;
+  return std::min(options.rounds_per_exchange != 0 ? options.rounds_per_exchange : automatic_count,
+                  kMaxStepsPerExchange / forecast.steps_per_round);
+}
 
 int divide_up(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 
@@ -63,6 +76,8 @@ Box Tiling::find_positions(const Box& cells) const {
           {box.rows.begin / tile_height, divide_up(box.rows.end, tile_height)}};
 }
 
+int Tiling::get_rounds_per_exchange(int steps_per_round) const { return halo_width / get_halo_width(steps_per_round); }
+
 Box Tiling::get_cells(TileIndex tile) const {
   const auto is_in_half = [&](const Box&, TileIndex half_end) { return tile < half_end; };
   const auto [columns, rows] = find_by_bisection(find_positions(model_box), is_in_half).position;
@@ -98,10 +113,11 @@ std::vector<TileIndex> Tiling::list_neighbours(TileIndex tile) const {
 
 Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   const Box model_box = forecast.grid.get_model_box();
-  const int halo_width = get_halo_width(forecast.steps_per_round);
   const double update_count = options.task_ms * kUpdatesPerMs;
   double tile_cell_count =
       std::min<double>(update_count / kActiveFraction / forecast.steps_per_round, kMaxTileCellCount);
+  const int halo_width =
+      get_halo_width(forecast.steps_per_round) * select_rounds_per_exchange(forecast, options, tile_cell_count);
   if (!options.is_in_batch) {
     const double total_cell_count = static_cast<double>(model_box.get_cell_count()) * forecast.member_count;
     const auto limit_cell_count = [&](double tile_count) {

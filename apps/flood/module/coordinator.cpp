@@ -8,15 +8,16 @@
 namespace flood {
 namespace {
 
-/// Returns the active tiles of round r + 1. `sources` contain the wet cells after round r - kPlanLag, and the rain from
-/// then until the end of round r + kPlanLag. So a tile that is not selected can stay inactive until that round.
+/// Returns the active tiles of superstep s + 1. `sources` contain the wet cells after superstep s - lag, and the rain
+/// from then until the end of s + lag. So a tile that is not selected can stay inactive until that superstep.
 std::vector<TileIndex> select_active_tiles(const Tiling& tiling, const CoordinatorState& state,
                                            std::span<const Box> sources) {
+  const auto lag = static_cast<int>(state.supersteps.size());
   const Box grid = tiling.find_positions(tiling.model_box);
   std::vector<bool> is_selected(grid.get_cell_count());
   std::vector<TileIndex> tiles;
   for (const Box& source : sources) {
-    const auto [columns, rows] = tiling.find_positions(dilate(source, 2 * kPlanLag * tiling.halo_width));
+    const auto [columns, rows] = tiling.find_positions(dilate(source, 2 * lag * tiling.halo_width));
     for (int row = rows.begin; row < rows.end; ++row) {
       for (int column = columns.begin; column < columns.end; ++column) {
         if (!is_selected[grid.get_offset(column, row)]) {
@@ -29,27 +30,30 @@ std::vector<TileIndex> select_active_tiles(const Tiling& tiling, const Coordinat
   // A tile that has become inactive is selected again only once the next coordinate_round has its last report.
   std::erase_if(tiles, [&](TileIndex tile) {
     return !std::ranges::binary_search(state.active_tiles, tile) &&
-           std::ranges::any_of(std::span(state.rounds).subspan(2), [&](const OrderedRound& round) {
-             return std::ranges::binary_search(round.tiles, tile);
+           std::ranges::any_of(std::span(state.supersteps).subspan(2), [&](const OrderedSuperstep& superstep) {
+             return std::ranges::binary_search(superstep.tiles, tile);
            });
   });
   std::ranges::sort(tiles);
   return tiles;
 }
 
-void send_orders(neap::Context& context, const MemberItems& items, uint64_t round, const CoordinatorState& state,
+void send_orders(neap::Context& context, const MemberItems& items, uint64_t superstep, const CoordinatorState& state,
                  TileOrder order, std::span<const TileIndex> next_tiles) {
+  const std::vector<TileIndex>& previous_tiles = state.supersteps.back().tiles;
+  order.lag = static_cast<uint32_t>(state.supersteps.size());
   order.report_count = static_cast<uint32_t>(state.active_tiles.size());
   for (const TileIndex tile : state.active_tiles) {
     const std::vector<TileIndex> neighbours = items.tiling.list_neighbours(tile);
-    const auto [order_slot, history_slot, halo_slots] = get_tile_slots(context, items, tile, round, neighbours.size());
-    if (!std::ranges::binary_search(state.rounds.back().tiles, tile)) {
+    const auto [order_slot, history_slot, halo_slots] =
+        get_tile_slots(context, items, tile, superstep, neighbours.size());
+    if (!std::ranges::binary_search(previous_tiles, tile)) {
       context.send(history_slot, HaloHistory{});
     }
     order.stays_active = std::ranges::binary_search(next_tiles, tile);
     order.halo_receivers.clear();
     for (size_t index = 0; index < neighbours.size(); ++index) {
-      if (!std::ranges::binary_search(state.rounds.back().tiles, neighbours[index])) {
+      if (!std::ranges::binary_search(previous_tiles, neighbours[index])) {
         context.send(halo_slots[index], PackedHalo{});
       }
       if (std::ranges::binary_search(next_tiles, neighbours[index])) {
@@ -61,6 +65,24 @@ void send_orders(neap::Context& context, const MemberItems& items, uint64_t roun
   }
 }
 
+/// Records the rounds of the oldest superstep in `state`, and returns the wet boxes of its tiles.
+std::vector<Box> record_reports(const Forecast& forecast, CoordinatorState& state, neap::Tokens<TileReport> reports) {
+  const std::vector<TimeWindow>& windows = state.supersteps.front().windows;
+  std::vector<RoundReport> totals(windows.size());
+  std::vector<Box> wet_boxes;
+  for (const auto [rounds, update_counts] : reports) {
+    state.job.update_counts.add_counts(update_counts);
+    for (size_t index = 0; index < rounds.size(); ++index) {
+      totals[index].add_report(rounds[index]);
+    }
+    wet_boxes.push_back(rounds.empty() ? Box{} : rounds.back().wet_box);
+  }
+  for (size_t index = 0; index < windows.size() && !state.is_unstable; ++index) {
+    state.is_unstable = !state.job.progress.record_round(forecast, windows[index], totals[index]);
+  }
+  return wet_boxes;
+}
+
 }  // namespace
 
 void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job) {
@@ -70,54 +92,48 @@ void report_progress(neap::Context& context, const Forecast& forecast, MemberJob
   }
 }
 
-void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
+void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t superstep,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
                       neap::Tokens<TileReport> reports) {
   const Forecast forecast = neap::decode_value<ForecastInput>(forecast_input).forecast;
-  MemberProgress& progress = state.job.progress;
-  RoundReport total;
-  std::vector<Box> sources;
-  for (const auto [report, update_counts] : reports) {
-    state.job.update_counts.add_counts(update_counts);
-    total.max_depth = std::max(total.max_depth, report.max_depth);
-    total.rain_volume += report.rain_volume;
-    total.inflow_volume += report.inflow_volume;
-    total.initial_volume += report.initial_volume;
-    total.loss_volume += report.loss_volume;
-    sources.push_back(report.wet_box);
-  }
-  if (const TimeWindow window = state.rounds.front().window; window.step_count > 0 && !state.is_unstable) {
-    state.is_unstable = !progress.record_round(forecast, window, total);
-  }
+  const int rounds_per_exchange = items.tiling.get_rounds_per_exchange(forecast.steps_per_round);
+  state.supersteps.resize(kPlanLag / rounds_per_exchange);
+  std::vector<Box> sources = record_reports(forecast, state, reports);
 
-  std::optional<RoundPlan> plan;
+  MemberProgress& progress = state.job.progress;
+  TileOrder order;
+  std::vector<TimeWindow> windows;
+  while (!state.is_unstable && progress.has_more_rounds(forecast) && std::ssize(windows) < rounds_per_exchange) {
+    const RoundPlan plan = progress.plan_next_round(forecast, rain);
+    order.rounds.push_back({plan, progress.plan_saved_part(forecast, rain, plan)});
+    windows.push_back(plan.get_whole_window());
+  }
   std::vector<TileIndex> next_tiles;
-  if (!state.is_unstable && progress.has_more_rounds(forecast)) {
-    plan = progress.plan_next_round(forecast, rain);
-    const TimeWindow rain_window{state.rounds.front().window.end_s, bound_end_of_next_rounds(plan->get_whole_window())};
+  if (!windows.empty()) {
+    const std::vector<TimeWindow>& reported_windows = state.supersteps.front().windows;
+    const TimeWindow rain_window{reported_windows.empty() ? 0 : reported_windows.back().end_s,
+                                 bound_end_of_next_rounds(windows.back())};
     std::ranges::copy(bound_sources(forecast, rain, progress.member, rain_window), std::back_inserter(sources));
     next_tiles = select_active_tiles(items.tiling, state, sources);
-    if (round == 0) {
+    if (superstep == 0) {
       state.active_tiles = next_tiles;
     }
-    if (plan->is_last) {
+    if (order.rounds.back().plan.is_last) {
       next_tiles.clear();
     }
     std::ranges::set_union(std::exchange(state.job.existing_tiles, {}), state.active_tiles,
                            std::back_inserter(state.job.existing_tiles));
     report_progress(context, forecast, state.job);
-  } else if (state.active_tiles.empty() &&
-             std::ranges::all_of(std::span(state.rounds).subspan(1), std::ranges::empty, &OrderedRound::tiles)) {
+  } else if (state.active_tiles.empty() && std::ranges::all_of(std::span(state.supersteps).subspan(1),
+                                                               std::ranges::empty, &OrderedSuperstep::tiles)) {
     return end_attempt(context, forecast, items, state.job, state.is_unstable);
   }
-  send_orders(context, items, round, state,
-              {plan, plan ? progress.plan_saved_part(forecast, rain, *plan) : std::nullopt}, next_tiles);
+  send_orders(context, items, superstep, state, std::move(order), next_tiles);
 
-  std::shift_left(state.rounds.begin(), state.rounds.end(), 1);
-  state.rounds.back() = {plan ? plan->get_whole_window() : TimeWindow{},
-                         std::exchange(state.active_tiles, std::move(next_tiles))};
+  std::shift_left(state.supersteps.begin(), state.supersteps.end(), 1);
+  state.supersteps.back() = {std::move(windows), std::exchange(state.active_tiles, std::move(next_tiles))};
   const auto [state_slot, report_slots] =
-      get_coordinator_slots(context, items, round + 1, state.rounds.front().tiles.size());
+      get_coordinator_slots(context, items, superstep + 1, state.supersteps.front().tiles.size());
   context.send(state_slot, state);
 }
 

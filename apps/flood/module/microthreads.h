@@ -1,20 +1,22 @@
-// The forecast as a dataflow program. Each member has a collection of tiles and a chain of coordinate_round frames.
+// The forecast as a dataflow program. Each member has a collection of tiles and a chain of coordinate_round frames. A
+// *superstep* is the one or two rounds that a tile runs between two exchanges of halos, and the *lag* is the number of
+// supersteps in kPlanLag rounds.
 //
-//   coordinate_round(r) --TileOrder--> advance_tile(t, r) --PackedHalo--> advance_tile(neighbours of t, r + 1)
+//   coordinate_round(s) --TileOrder--> advance_tile(t, s) --PackedHalo--> advance_tile(neighbours of t, s + 1)
 //            |                                  |
-//            +--> coordinate_round(r + 1)       +--TileReport---> coordinate_round(r + kPlanLag)
+//            +--> coordinate_round(s + 1)       +--TileReport---> coordinate_round(s + lag)
 //
-// There is no barrier between rounds: round r is ordered while the three before it run. A member of one tile needs no
+// There is no barrier: superstep s is ordered while the lag - 1 before it run. A member of one tile needs no
 // coordinator, and is a chain of advance_member frames. After the last round, finish_tile reduces each tile to its peak
 // depths and arrival times; after the last member, compute_statistics combines them by tile.
 //
 // Invariants:
-// - Only a round's *active* tiles get a task. A tile is active in round r if water or rain can come within one cell of
-//   it during round r or r + 1. So the halo of a tile that was inactive in round r cannot affect round r + 1, and
+// - Only a superstep's *active* tiles get a task. A tile is active in superstep s if water or rain can come within one
+//   cell of it during s or s + 1. So the halo of a tile that was inactive in s cannot affect s + 1, and
 //   coordinate_round fills its slots with empty tokens.
-// - Tokens order all accesses to a tile: consecutive rounds by the HaloHistory that the tile sends to itself, and
-//   others through its TileReport and the chain. So a tile whose last round was r is not active again before
-//   r + kPlanLag.
+// - Tokens order all accesses to a tile: consecutive supersteps by the HaloHistory that the tile sends to itself, and
+//   others through its TileReport and the chain. So a tile whose last superstep was s is not active again before
+//   s + lag.
 // - Until a member ends, its frames only exchange tokens, write their anchors, read inputs and accumulate. The runtime
 //   can then log the tokens instead of replicating the tiles in each round.
 #pragma once
@@ -31,7 +33,7 @@
 
 namespace flood {
 
-/// What a tile passes to its own next round, if that follows at once.
+/// What a tile passes to its own next superstep, if that follows at once.
 struct HaloHistory {
   std::vector<TileIndex> receivers;  ///< They hold the tile's halos, and so need only the changes.
 };
@@ -49,17 +51,22 @@ struct MemberItems {
   uint32_t initial_flow_count = 0;
 };
 
-struct TileOrder {
-  std::optional<RoundPlan> plan;        ///< None after an unstable round: the frame only consumes its halos.
+struct PlannedRound {
+  RoundPlan plan;
   std::optional<RoundPlan> saved_part;  ///< From MemberProgress::plan_saved_part.
+};
+
+struct TileOrder {
+  std::vector<PlannedRound> rounds;  ///< None after an unstable round: the frame only consumes its halos.
   std::vector<TileIndex> halo_receivers;
   bool stays_active = false;
+  uint32_t lag = 0;
   uint32_t report_index = 0;
   uint32_t report_count = 0;
 };
 
 struct TileReport {
-  RoundReport round;
+  std::vector<RoundReport> rounds;
   UpdateCounts update_counts;
 };
 
@@ -78,31 +85,32 @@ struct MemberJob {
   uint64_t completed_units = 0;           ///< By the current attempt.
   std::vector<TileIndex> existing_tiles;  ///< Sorted.
   UpdateCounts update_counts;             ///< Of the current attempt.
+  double round_cost = 0;                  ///< Of the latest round of advance_member, in cell updates.
 };
 
-/// A round that has been ordered. The rounds before the first and after the last have no steps.
-struct OrderedRound {
-  TimeWindow window;
+/// The supersteps before the first and after the last have no rounds.
+struct OrderedSuperstep {
+  std::vector<TimeWindow> windows;
   std::vector<TileIndex> tiles;  ///< Sorted.
 };
 
-/// Passed from coordinate_round(r - 1) to coordinate_round(r).
+/// Passed from coordinate_round(s - 1) to coordinate_round(s).
 struct CoordinatorState {
   MemberJob job;
   bool is_unstable = false;
-  std::array<OrderedRound, kPlanLag> rounds;  ///< From r - kPlanLag to r - 1.
-  std::vector<TileIndex> active_tiles;        ///< Of round r, sorted.
+  std::vector<OrderedSuperstep> supersteps;  ///< From s - lag to s - 1.
+  std::vector<TileIndex> active_tiles;       ///< Of superstep s, sorted.
 };
 
 // coordinator.cpp
 /// Reports the progress up to the last planned round.
 void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job);
-void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
+void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t superstep,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
                       neap::Tokens<TileReport> reports);
 
 // tile.cpp
-void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
+void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t superstep,
                   neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
                   const TileOrder& order, HaloHistory history, neap::Tokens<PackedHalo> packed_halos);
 void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,
@@ -114,19 +122,20 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
 void end_attempt(neap::Context& context, const Forecast& forecast, const MemberItems& items, const MemberJob& job,
                  bool is_unstable);
 
-/// Returns the state slot and the report slots of a round's coordinate_round. Its anchor is the element after the last
-/// tile, so that it stays with the tiles: an unanchored frame would be the first that an idle site steals.
-inline auto get_coordinator_slots(neap::Context& context, const MemberItems& items, uint64_t round,
+/// Returns the state slot and the report slots of a superstep's coordinate_round. Its anchor is the element after the
+/// last tile, so that it stays with the tiles: an unanchored frame would be the first that an idle site steals.
+inline auto get_coordinator_slots(neap::Context& context, const MemberItems& items, uint64_t superstep,
                                   size_t report_count) {
-  return context.get_keyed_frame<coordinate_round>(
-      items.tiles[items.tiling.get_tile_count()], round, items, round, context.get_input<std::byte>(kForecastInputKey),
-      context.get_input<RainSample>(get_rain_input_key(items.rain_index)), neap::SlotCount(report_count));
+  return context.get_keyed_frame<coordinate_round>(items.tiles[items.tiling.get_tile_count()], superstep, items,
+                                                   superstep, context.get_input<std::byte>(kForecastInputKey),
+                                                   context.get_input<RainSample>(get_rain_input_key(items.rain_index)),
+                                                   neap::SlotCount(report_count));
 }
 
-/// Returns the order and history slots of a tile's round, and a halo slot for each tile of Tiling::list_neighbours.
-inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
+/// Returns the order and history slots of a tile's superstep, and a halo slot for each tile of Tiling::list_neighbours.
+inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t superstep,
                            size_t neighbour_count) {
-  return context.get_keyed_frame<advance_tile>(items.tiles[tile], round, items, tile, round, items.tiles[tile],
+  return context.get_keyed_frame<advance_tile>(items.tiles[tile], superstep, items, tile, superstep, items.tiles[tile],
                                                context.get_input<std::byte>(get_tile_input_key(tile)), items.series,
                                                neap::SlotCount(neighbour_count));
 }

@@ -100,8 +100,9 @@ class ModelRun {
       // Such a member runs several rounds in each task.
       round_count /=
           std::max(std::round(original_.tiling.task_update_count / step.update_count / steps_per_round), 1.0);
-    } else if (!step.has_active_rows) {
-      round_count *= kEmptyRoundWeight;
+    } else {
+      round_count *=
+          (step.has_active_rows ? 1 : kEmptyRoundWeight) / original_.tiling.get_rounds_per_exchange(steps_per_round);
     }
     return {step.update_count * step_count, round_count};
   }

@@ -162,13 +162,14 @@ ForecastSubmission make_submission(const std::filesystem::path& module_path, con
     inputs.push_back({.key = get_rain_input_key(index),
                       .produce_value = [&, index] { return neap::encode_value(scenario.rain[index]); }});
   }
+  const int halo_width = scenario.tiling.halo_width;
   for (TileIndex tile = 0; tile < scenario.tiling.get_tile_count(); ++tile) {
     const Box cells = scenario.tiling.get_cells(tile);
     inputs.push_back(
         {.key = get_tile_input_key(tile),
-         .produce_value = [&, cells] { return neap::encode_value(PatchData(scenario, cells).get_input()); },
-         .row_length =
-             static_cast<size_t>(get_bed_box(cells, scenario.forecast.steps_per_round).columns.get_length())});
+         .produce_value =
+             [&, cells, halo_width] { return neap::encode_value(PatchData(scenario, cells, halo_width).get_input()); },
+         .row_length = static_cast<size_t>(get_bed_box(cells, halo_width).columns.get_length())});
     const auto add_flow_input = [&](std::string key, const PackedFlow& flow) {
       inputs.push_back(
           {.key = std::move(key), .produce_value = [&flow, box = scenario.tiling.get_cells_with_halo(tile)] {

@@ -24,10 +24,10 @@ PatchFeatures extract_features(const Scenario& scenario, const Box& box) {
 
 }  // namespace
 
-PatchData::PatchData(const Scenario& scenario, const Box& cells) : cells_(cells) {
-  const Box box = get_bed_box(cells, scenario.forecast.steps_per_round);
-  bed_m_ = extract_bed(scenario.terrain, box);
-  features_ = extract_features(scenario, box);
-}
+PatchData::PatchData(const Scenario& scenario, const Box& cells, int halo_width)
+    : cells_(cells),
+      bed_box_(get_bed_box(cells, halo_width)),
+      bed_m_(extract_bed(scenario.terrain, bed_box_)),
+      features_(extract_features(scenario, bed_box_)) {}
 
 }  // namespace flood

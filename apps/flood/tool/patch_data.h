@@ -7,10 +7,11 @@ namespace flood {
 /// Owns the arrays of a PatchInput.
 class PatchData {
  public:
-  PatchData(const Scenario& scenario, const Box& cells);
+  PatchData(const Scenario& scenario, const Box& cells, int halo_width);
 
   [[nodiscard]] PatchInput get_input() const {
     return {cells_,
+            bed_box_,
             bed_m_,
             features_.roughness,
             features_.rain_cell_indexes,
@@ -23,6 +24,7 @@ class PatchData {
 
  private:
   Box cells_;
+  Box bed_box_;
   std::vector<float> bed_m_;
   PatchFeatures features_;
 };

@@ -174,7 +174,8 @@ Scenario load_scenario(const std::filesystem::path& path, TilingOptions tiling_o
       "deadline", "members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "inflow_spread", "percentiles",
       "warning_depths_m", "arrival_depth_m", "outflow_interval_s", "horizontal_unit", "vertical_unit",
       "accept_voids", "steps_per_round", "task_ms", "tile_size", "initial_state", "initial_water_level",
-      "save_state_at", "infiltration_mm_per_h", "drainage_mm_per_h", "terrain_nodata", "river_outlets"});
+      "save_state_at", "infiltration_mm_per_h", "drainage_mm_per_h", "terrain_nodata", "river_outlets",
+      "rounds_per_exchange"});
   // clang-format on
   Scenario scenario{.name = path.stem(),
                     .forecast = read_settings(reader),
@@ -186,6 +187,7 @@ Scenario load_scenario(const std::filesystem::path& path, TilingOptions tiling_o
   reader.read_number("max_gap_s", 1, 1e9, axis.max_gap_s);
   reader.read_number("task_ms", 0.01, 10'000, tiling_options.task_ms);
   reader.read_number("tile_size", kMinTileSize, kMaxTileSize, tiling_options.tile_size);
+  reader.read_number("rounds_per_exchange", 1, kMaxRoundsPerExchange, tiling_options.rounds_per_exchange);
 
   read_rasters(reader, scenario);
   read_rain_inputs(reader, axis, scenario);

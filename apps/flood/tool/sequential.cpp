@@ -88,7 +88,7 @@ std::map<std::string, const RowKernels*> list_kernel_variants() {
 WholePatch::WholePatch(const Scenario& scenario, const RowKernels& kernels)
     : kernels_(kernels),
       cells_(scenario.forecast.grid.get_model_box()),
-      data_(scenario, cells_),
+      data_(scenario, cells_, get_halo_width(scenario.forecast.steps_per_round)),
       words_(static_cast<Word*>(operator new(get_state_capacity(cells_) * sizeof(Word), kStateAlignment)),
              [](void* words) { operator delete(words, kStateAlignment); }),
       state_(cells_, {words_.get(), get_state_capacity(cells_)}) {

@@ -11,10 +11,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct ForecastReplayTest : FileTest, testing::WithParamInterface<int> {};
+/// The parameters are tile_size and rounds_per_exchange.
+struct ForecastReplayTest : FileTest, testing::WithParamInterface<std::tuple<int, int>> {};
 
 TEST_P(ForecastReplayTest, TasksReproduceEveryOutputByte) {
   write_file("rain.csv", "time_s,rain_mm_per_h\n0,900\n");
+  const auto [tile_size, rounds_per_exchange] = GetParam();
+  const std::string settings = fmt::format("tile_size = {}\nrounds_per_exchange = {}", tile_size, rounds_per_exchange);
   const Scenario scenario = load_scenario(write_file("storms.toml", R"(
       terrain = {columns = 150, rows = 101, cell_size_m = 5}
       rainfall = "rain.csv"
@@ -22,7 +25,7 @@ TEST_P(ForecastReplayTest, TasksReproduceEveryOutputByte) {
       duration_s = 600
       members = 3
       task_ms = 0.2
-      tile_size = )" + std::to_string(GetParam())));
+      )" + settings));
   neap::SimulatedClusterOptions options{.site_count = 4, .executor = {.max_task_duration = 500ms}};
   options.host.limits.min_lineage_bytes = 2048;
   options.host.limits.flush_run_time_per_byte = 1ms;
@@ -41,7 +44,8 @@ TEST_P(ForecastReplayTest, TasksReproduceEveryOutputByte) {
   RecordProperty("replayed_count", std::to_string(simulator.get_fault_point_count("lineage.task_replayed")));
 }
 
-INSTANTIATE_TEST_SUITE_P(TileSizes, ForecastReplayTest, testing::Values(48, 1664), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(TileSizes, ForecastReplayTest,
+                         testing::Values(std::tuple(48, 1), std::tuple(48, 2), std::tuple(1664, 1)));
 
 }  // namespace
 }  // namespace flood

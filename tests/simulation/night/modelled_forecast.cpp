@@ -36,7 +36,7 @@ float find_wetting_time_s(const flood::Forecast& forecast, const flood::Member& 
   return INFINITY;
 }
 
-std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& cells) {
+std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& cells, int halo_width) {
   std::string input;
   for (int member_index = 0; member_index < forecast.member_count; ++member_index) {
     const flood::Member member = flood::draw_member(forecast, member_index);
@@ -46,8 +46,7 @@ std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& c
     }
     input += encode_value(times_s);
   }
-  input.resize(input.size() +
-               flood::get_bed_box(cells, forecast.steps_per_round).get_cell_count() * kPackedBedBits / 8);
+  input.resize(input.size() + flood::get_bed_box(cells, halo_width).get_cell_count() * kPackedBedBits / 8);
   return input;
 }
 
@@ -86,8 +85,9 @@ Submission make_modelled_submission(const bench::ForecastScenario& scenario, con
   submission.inputs = {{std::string(flood::kForecastInputKey), encode_value(flood::ForecastInput{forecast, tiling})},
                        {flood::get_rain_input_key(0), encode_value(rain)}};
   for (flood::TileIndex tile = 0; tile < tiling.get_tile_count(); ++tile) {
-    submission.inputs.push_back({.key = flood::get_tile_input_key(tile),
-                                 .produce_value = std::bind_front(make_tile_input, forecast, tiling.get_cells(tile))});
+    submission.inputs.push_back(
+        {.key = flood::get_tile_input_key(tile),
+         .produce_value = std::bind_front(make_tile_input, forecast, tiling.get_cells(tile), tiling.halo_width)});
   }
   return submission;
 }

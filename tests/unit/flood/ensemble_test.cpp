@@ -132,6 +132,18 @@ TEST(TilingTest, AVerifiedBatchHasTallTilesOnlyIfThePoolKeepsEnough) {
   EXPECT_EQ(make_batch_tiling(100e6, 20).tile_height, make_batch_tiling(0, 20).tile_height) << "a large member";
 }
 
+TEST(TilingTest, OnlyLargeMembersOfABatchRunTwoRoundsBetweenExchanges) {
+  const auto count_rounds = [](const Forecast& forecast, const TilingOptions& options) {
+    return make_tiling(forecast, options).get_rounds_per_exchange(forecast.steps_per_round);
+  };
+  EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {.is_in_batch = true}), 2);
+  EXPECT_EQ(count_rounds({.grid = {1500, 1500}}, {.is_in_batch = true}), 1);
+  EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {}), 1);
+  EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {.is_in_batch = true, .rounds_per_exchange = 1}), 1);
+  EXPECT_EQ(count_rounds({.grid = {100, 100}, .steps_per_round = 32}, {.rounds_per_exchange = 2}), 2);
+  EXPECT_EQ(count_rounds({.grid = {100, 100}, .steps_per_round = 64}, {.rounds_per_exchange = 2}), 1);
+}
+
 TEST(TilingTest, DoesNotAskForThePoolIfTheTilingIsIndependentOfIt) {
   const auto fail = []() -> double { throw std::logic_error("count_pool_tiles was called"); };
   EXPECT_NO_THROW(make_tiling({.grid = {76, 55}, .member_count = 8}, {.count_pool_tiles = fail}));

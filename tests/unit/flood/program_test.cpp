@@ -9,22 +9,31 @@ namespace flood {
 namespace {
 
 using ForecastProgramTest = FileTest;
+/// The parameter is rounds_per_exchange.
+struct SuperstepTest : FileTest, testing::WithParamInterface<int> {
+  Scenario load_tiled_scenario(const std::string& settings) {
+    return load_scenario(
+        write_file("scenario.toml", fmt::format("rounds_per_exchange = {}\n{}", GetParam(), settings)));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(RoundCounts, SuperstepTest, testing::Values(1, 2), testing::PrintToStringParamName());
 
 /// Showers that wet no cell start at growing intervals, so the tiles are inactive for every small number of rounds.
-TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRaceAndAreReproducible) {
+TEST_P(SuperstepTest, TilesThatBecomeActiveAgainHaveNoRaceAndAreReproducible) {
   std::string rainfall = "time_s,rain_mm_per_h\n";
   for (int time_s = 0, interval_s = 30; interval_s < 50; time_s += interval_s, interval_s += 2) {
     rainfall += fmt::format("{},100\n{},0\n", time_s, time_s + 1);
   }
   write_file("rain.csv", rainfall + "400,900\n");
-  const Scenario scenario = load_scenario(write_file("showers.toml", R"(
+  const Scenario scenario = load_tiled_scenario(R"(
       terrain = {columns = 20, rows = 10, cell_size_m = 5}
       rainfall = "rain.csv"
       max_gap_s = 100
       duration_s = 450
       members = 2
       steps_per_round = 2
-      tile_size = 16)"));
+      tile_size = 16)");
   const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
     return backend
         ->run_forecast(
@@ -40,14 +49,14 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRaceAndAreReproducib
 }
 
 /// The check runs each task as one range of rows, as three, and with a range for each part.
-TEST_F(ForecastProgramTest, TasksHaveTheSameEffectsHoweverTheirRowsAreDivided) {
+TEST_P(SuperstepTest, TasksHaveTheSameEffectsHoweverTheirRowsAreDivided) {
   write_file("rain.csv", "time_s,rain_mm_per_h\n0,900\n");
-  for (const std::string tiling : {"tile_size = 448", "tile_size = 1024"}) {
-    const Scenario scenario = load_scenario(write_file("storms.toml", tiling + R"(
+  for (const std::string tiling : {"tile_size = 448", "tile_size = 1024", "tile_size = 64"}) {
+    const Scenario scenario = load_tiled_scenario(tiling + R"(
         terrain = {columns = 850, rows = 120, cell_size_m = 5}
         storms = {count = 3, radius_m = 900, speed_m_per_s = 5}
         rainfall = "rain.csv"
-        duration_s = 400)"));
+        duration_s = 400)");
     const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
       return backend
           ->run_forecast(
@@ -61,14 +70,14 @@ TEST_F(ForecastProgramTest, TasksHaveTheSameEffectsHoweverTheirRowsAreDivided) {
   }
 }
 
-TEST_F(ForecastProgramTest, TilesCountTheCellUpdatesOfTheSequentialDriver) {
+TEST_P(SuperstepTest, TilesCountTheCellUpdatesOfTheSequentialDriver) {
   write_file("rain.csv", "time_s,rain_mm_per_h\n0,100\n");
   for (const std::string tiling : {"tile_size = 32", "tile_size = 128"}) {
-    const Scenario scenario = load_scenario(write_file("rain.toml", tiling + R"(
+    const Scenario scenario = load_tiled_scenario(tiling + R"(
         terrain = {columns = 63, rows = 60, cell_size_m = 5}
         rainfall = "rain.csv"
         duration_s = 300
-        members = 2)"));
+        members = 2)");
     const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
       const ForecastRun run = backend->run_forecast(
           scenario, [] {}, [](double) {});

@@ -71,7 +71,7 @@ TEST_P(StripDivisionTest, GivesTheBitsOfAnUndividedRound) {
       inflow = [{edge = "west", file = "river.csv"}]
       gauge = [{name = "across", line = [[30, 1100], [30, 0]]}, {name = "oblique", line = [[2500, 0], [3500, 1100]]}])"));
   const Forecast& forecast = scenario.forecast;
-  const PatchData data(scenario, forecast.grid.get_model_box());
+  const PatchData data(scenario, forecast.grid.get_model_box(), get_halo_width(GetParam()));
   const PatchInput input = data.get_input();
   const RowKernels& kernels = *list_kernel_variants().rbegin()->second;
   MemberProgress progress = MemberProgress::start_attempt(draw_member(forecast, 0), {});

@@ -115,20 +115,23 @@ void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, 
 }  // namespace
 
 // NOLINTBEGIN(performance-unnecessary-value-param): microthreads.h declares these.
-void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
+void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t superstep,
                   neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
                   const TileOrder& order, HaloHistory /*history*/, neap::Tokens<PackedHalo> packed_halos) {
   const Tiling& tiling = items.tiling;
-  const TimeWindow window = order.plan.value().window;
+  const RoundPlan& plan = order.rounds.back().plan;
+  const TimeWindow window = plan.window;
+  const auto round_count = static_cast<int>(order.rounds.size());
   const Box cells = tiling.get_cells(tile);
   const std::vector<Box> wet_parts = list_wet_parts(cells, tile_input, items.member_index, window.end_s);
   const double wet_cell_count = count_cells_in(cells, wet_parts);
-  const double halo_factor = static_cast<double>(dilate(cells, window.step_count).get_cell_count()) /
-                             static_cast<double>(cells.get_cell_count());
-  const Placeholder placeholder =
-      make_placeholder((wet_cell_count + cells.rows.get_length()) * kStateBytesPerCell,
-                       wet_cell_count * halo_factor * window.step_count * kSequentialUpdateNs * kTaskSlowdown / 1e3 +
-                           cells.rows.get_length() * kRowUs);
+  const double halo_factor =
+      static_cast<double>(dilate(cells, window.step_count * (round_count + 1) / 2).get_cell_count()) /
+      static_cast<double>(cells.get_cell_count());
+  const Placeholder placeholder = make_placeholder(
+      (wet_cell_count + cells.rows.get_length()) * kStateBytesPerCell,
+      round_count * (wet_cell_count * halo_factor * window.step_count * kSequentialUpdateNs * kTaskSlowdown / 1e3 +
+                     cells.rows.get_length() * kRowUs));
   write_placeholder(state, placeholder);
   context.set_anchor_progress(window.end_s / items.duration_s);
 
@@ -136,20 +139,26 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
     const double byte_count =
         sizeof(PackedHalo) + count_cells_in(tiling.get_cells_with_halo(receiver), wet_parts) * kHaloBytesPerCell;
     // The encoding of this box is a Placeholder.
-    send_halo(context, items, tile, receiver, round, {.box = {{Placeholder::kMarker, static_cast<int>(byte_count)}}});
+    send_halo(context, items, tile, receiver, superstep,
+              {.box = {{Placeholder::kMarker, static_cast<int>(byte_count)}}});
+  }
+  Box wet_box;
+  for (const Box& part : wet_parts) {
+    wet_box = enclose(wet_box, part);
   }
   TileReport report;
-  report.round.max_depth = static_cast<Depth>(compute_max_depth_m(window.end_s) * kQuantaPerMetre);
-  for (const Box& part : wet_parts) {
-    report.round.wet_box = enclose(report.round.wet_box, part);
+  for (const PlannedRound& round : order.rounds) {
+    const TimeWindow round_window = round.plan.window;
+    report.rounds.push_back({.max_depth = static_cast<Depth>(compute_max_depth_m(round_window.end_s) * kQuantaPerMetre),
+                             .wet_box = wet_box});
+    report.update_counts.owned += static_cast<uint64_t>(wet_cell_count) * round_window.step_count;
   }
-  report.update_counts.owned = static_cast<uint64_t>(wet_cell_count) * window.step_count;
   // Water flows out at the edge of the terrain.
-  if (const Box reached = dilate(report.round.wet_box, 1);
+  if (const Box reached = dilate(wet_box, 1);
       intersect(reached, tiling.model_box).get_cell_count() < reached.get_cell_count()) {
-    series.apply(static_cast<size_t>(window.start_s / order.plan->outflow_interval_s), std::array<int64_t, 1>{1});
+    series.apply(static_cast<size_t>(window.start_s / plan.outflow_interval_s), std::array<int64_t, 1>{1});
   }
-  finish_round(context, items, tile, round, order, packed_halos.size(), report);
+  finish_superstep(context, items, tile, superstep, order, packed_halos.size(), report);
 }
 
 void advance_member(neap::Context&, const MemberItems&, uint64_t, neap::Rewrite<Word>, neap::Read<std::byte>,
