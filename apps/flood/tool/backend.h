@@ -24,13 +24,18 @@ struct ForecastRun {
   bool is_verification_requested = false;
 };
 
+struct SubmissionHandlers {
+  std::function<void()> on_uploaded = [] {};   ///< The cluster has saved the inputs, if the backend has one.
+  std::function<void()> on_submitted = [] {};  ///< The forecast has been accepted.
+};
+
 class Backend {
  public:
   virtual ~Backend() = default;
 
   /// Blocks until the forecast ends. Several threads may call it at once. `on_progress` must be thread-safe; if it
   /// throws, the forecast is cancelled and the exception propagates. The backend must outlive the result.
-  virtual ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
+  virtual ForecastRun run_forecast(const Scenario& scenario, const SubmissionHandlers& handlers,
                                    const ProgressCallback& on_progress) = 0;
   /// Calls `write_files`, and only if that succeeds, deletes the backend's copy of the result.
   virtual void save_result(const ForecastRun& /*run*/, const std::function<void()>& write_files) { write_files(); }

@@ -55,7 +55,8 @@ int Batch::run_jobs(const std::vector<BatchJob>& jobs) {
         queue.wait_to_upload(index);
         add_progress(0);
       };
-      reports[index].update(jobs[index].execute({wait_to_upload, [&] { queue.remove_forecast(index); }}));
+      const SubmissionHandlers handlers{[&] { queue.finish_upload(index); }, [&] { queue.remove_forecast(index); }};
+      reports[index].update(jobs[index].execute({wait_to_upload, handlers}));
     } catch (const std::exception& error) {
       display_.print_line(stderr, fmt::format("neap-flood: {}: {}", jobs[index].name, error.what()));
       const auto* client_error = dynamic_cast<const neap::ClientError*>(&error);

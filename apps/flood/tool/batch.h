@@ -16,7 +16,7 @@ namespace flood {
 /// A job's calls to the SubmissionQueue.
 struct SubmissionSteps {
   std::function<void()> wait_to_upload;  ///< Throws once the command has been interrupted.
-  std::function<void()> on_submitted;    ///< Lets later jobs proceed before this one returns.
+  SubmissionHandlers handlers;           ///< They let later jobs proceed before this one returns.
 };
 
 struct BatchJob {

@@ -111,7 +111,7 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   return report;
 }
 
-/// For each scenario, calls `configure_job(job)`, loads it, and calls `run_scenario(batch, scenario, on_submitted)`.
+/// For each scenario, calls `configure_job(job)`, loads it, and calls `run_scenario(batch, scenario, handlers)`.
 int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, const auto& run_scenario,
                       const auto& list_sites) {
   const size_t scenario_count = options.arguments.size();
@@ -137,7 +137,7 @@ int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, 
       scenario.is_verification_optional = options.is_verification_optional;
       print_warnings(batch, scenario.name, scenario.warnings);
       steps.wait_to_upload();
-      return run_scenario(batch, scenario, steps.on_submitted);
+      return run_scenario(batch, scenario, steps.handlers);
     };
     jobs.push_back({fs::path(path).stem(), estimate_cell_count(path), execute});
     configure_job(jobs.back());
@@ -393,7 +393,7 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
       }
     };
   };
-  const auto run_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
+  const auto run_scenario = [&](Batch& batch, const Scenario& scenario, const SubmissionHandlers& handlers) {
     const fs::path output_path = get_output_path(options, scenario.name);
     Job& job = jobs.at(scenario.name);
     const OutputDirectory& output = *job.output;
@@ -401,10 +401,10 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
     const auto record_submission = [&] {
       job.is_program_running = true;
       times["submit"] = get_unix_time_ms();
-      on_submitted();
+      handlers.on_submitted();
     };
-    const ForecastRun run =
-        backend.run_forecast(scenario, record_submission, [&](double fraction) { batch.add_progress(fraction); });
+    const ForecastRun run = backend.run_forecast(scenario, {handlers.on_uploaded, record_submission},
+                                                 [&](double fraction) { batch.add_progress(fraction); });
     job.is_program_running = false;
     backend.save_result(run, [&] {
       write_result_files(output.get_staging_path(), scenario, run.result);
@@ -442,12 +442,12 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const P
     attempts.try_emplace(path.stem(), options, client, pending, path, attempt);
   }
   write_for_each_name(options, pending, [&](const std::string& name) { attempts.at(name).record_start(); });
-  const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
+  const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const SubmissionHandlers& handlers) {
     attempts.at(scenario.name).acquire_name_for(scenario);
     ForecastSubmission submission = make_submission(module_path, get_program_name(options, scenario.name), scenario);
     submission.supersedes_earlier = true;
-    const std::string program_id = submission.submit_program(client);
-    on_submitted();
+    const std::string program_id = submission.submit_program(client, handlers.on_uploaded);
+    handlers.on_submitted();
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
     attempts.at(scenario.name).record_outcome(program_id, "");
     return Json{{"program_id", program_id},
@@ -507,7 +507,7 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
   std::vector<BatchJob> jobs;
   for (const SelectedForecast& forecast : forecasts) {
     const auto execute = [&](const SubmissionSteps& steps) {
-      steps.on_submitted();
+      steps.handlers.on_submitted();
       if (current_names.contains(forecast.name)) {
         return report_kept_forecast(batch, forecast, get_output_path(options, forecast.name));
       }

@@ -11,8 +11,13 @@ namespace flood {
 struct ForecastSubmission : neap::Submission {
   std::function<neap::WorkDeclaration()> declare_work;
 
-  /// Returns the program's id.
-  std::string submit_program(neap::Client& client) const { return client.submit_program(*this, declare_work); }
+  /// Returns the program's id. It calls `on_uploaded` before it starts the program.
+  std::string submit_program(neap::Client& client, const std::function<void()>& on_uploaded) const {
+    return client.submit_program(*this, [&] {
+      on_uploaded();
+      return declare_work();
+    });
+  }
 };
 
 /// `scenario` must outlive the result.

@@ -12,10 +12,11 @@ class RuntimeBackend : public Backend {
   RuntimeBackend(neap::Client client, std::filesystem::path module_path, bool is_persistent)
       : client_(std::move(client)), module_path_(std::move(module_path)), is_persistent_(is_persistent) {}
 
-  ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
+  ForecastRun run_forecast(const Scenario& scenario, const SubmissionHandlers& handlers,
                            const ProgressCallback& on_progress) override {
-    const std::string program_id = make_submission(module_path_, scenario.name, scenario).submit_program(client_);
-    on_submitted();
+    const std::string program_id =
+        make_submission(module_path_, scenario.name, scenario).submit_program(client_, handlers.on_uploaded);
+    handlers.on_submitted();
     try {
       const neap::ProgramInfo program = wait_for_success(client_, program_id, on_progress);
       const Deadline finish_time = Deadline::clock::now();

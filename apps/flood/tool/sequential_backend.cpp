@@ -14,7 +14,7 @@ class SequentialBackend : public Backend {
  public:
   SequentialBackend(const RowKernels& kernels, int job_count) : kernels_(kernels), pool_(job_count) {}
 
-  ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
+  ForecastRun run_forecast(const Scenario& scenario, const SubmissionHandlers& handlers,
                            const ProgressCallback& on_progress) override {
     std::atomic<double> cpu_s = 0;
     const auto post_job = [&](auto job) {
@@ -29,7 +29,7 @@ class SequentialBackend : public Backend {
     for (int index = 0; index < scenario.forecast.member_count; ++index) {
       futures[index] = post_job([&, index] { return run_member(scenario, index, kernels_, on_progress); });
     }
-    on_submitted();
+    handlers.on_submitted();
     // The jobs refer to this call's variables, so all must end before the failure of one propagates.
     for (const std::future<MemberRun>& future : futures) {
       future.wait();

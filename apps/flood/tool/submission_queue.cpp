@@ -7,9 +7,11 @@
 namespace flood {
 namespace {
 
-// A group of forecasts within both limits is small: packed, it crosses a link of 50 MB/s in about half a second.
-constexpr size_t kMaxSmallForecastCount = 8;
-constexpr size_t kMaxSmallCellCount = 18'000'000;
+// A group of forecasts within both limits is small: packed, it crosses a link of 1 Gbit/s in about half a second.
+constexpr size_t kMaxSmallForecastCount = 16;
+constexpr size_t kMaxSmallCellCount = 48'000'000;
+/// Bounds the memory of the forecasts that wait for their third copy.
+constexpr size_t kMaxUploadedCellCount = 256'000'000;
 /// The group that goes first is smaller, because it delays the largest forecast.
 constexpr size_t kMaxFirstCellCount = 6'000'000;
 
@@ -37,17 +39,37 @@ SubmissionQueue::SubmissionQueue(std::vector<size_t> cell_counts, unsigned core_
   std::ranges::reverse(std::span(indexes_).subspan(count_small_prefix(indexes_, cell_counts_, kMaxFirstCellCount)));
 }
 
-void SubmissionQueue::wait_for_predecessors(size_t index, size_t max_count) {
+bool SubmissionQueue::has_few_predecessors(size_t index, size_t max_count) const {
+  const size_t position = std::ranges::find(indexes_, index) - indexes_.begin();
+  return position <= std::max(count_small_prefix(indexes_, cell_counts_), max_count);
+}
+
+void SubmissionQueue::wait_to_load(size_t index) {
   std::unique_lock lock(mutex_);
   removal_.wait(lock, [&] {
-    const size_t position = std::ranges::find(indexes_, index) - indexes_.begin();
-    return position <= std::max(count_small_prefix(indexes_, cell_counts_), max_count);
+    const size_t uploaded_cell_count =
+        std::transform_reduce(uploaded_indexes_.begin(), uploaded_indexes_.end(), size_t{0}, std::plus(),
+                              [this](size_t uploaded_index) { return cell_counts_[uploaded_index]; });
+    return uploaded_cell_count <= kMaxUploadedCellCount && has_few_predecessors(index, load_ahead_count_);
   });
+}
+
+void SubmissionQueue::wait_to_upload(size_t index) {
+  std::unique_lock lock(mutex_);
+  removal_.wait(lock, [&] { return has_few_predecessors(index, 0); });
+}
+
+void SubmissionQueue::finish_upload(size_t index) {
+  const std::lock_guard lock(mutex_);
+  std::erase(indexes_, index);
+  uploaded_indexes_.push_back(index);
+  removal_.notify_all();
 }
 
 void SubmissionQueue::remove_forecast(size_t index) {
   const std::lock_guard lock(mutex_);
   std::erase(indexes_, index);
+  std::erase(uploaded_indexes_, index);
   removal_.notify_all();
 }
 

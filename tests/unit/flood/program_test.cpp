@@ -35,10 +35,7 @@ TEST_P(SuperstepTest, TilesThatBecomeActiveAgainHaveNoRaceAndAreReproducible) {
       steps_per_round = 2
       tile_size = 16)");
   const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
-    return backend
-        ->run_forecast(
-            scenario, [] {}, [](double) {})
-        .result;
+    return backend->run_forecast(scenario, {}, [](double) {}).result;
   };
   const ForecastResult expected = run_forecast(make_sequential_backend(kDefaultKernels, 1));
   const auto backend =
@@ -58,10 +55,7 @@ TEST_P(SuperstepTest, TasksHaveTheSameEffectsHoweverTheirRowsAreDivided) {
         rainfall = "rain.csv"
         duration_s = 400)");
     const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
-      return backend
-          ->run_forecast(
-              scenario, [] {}, [](double) {})
-          .result.members;
+      return backend->run_forecast(scenario, {}, [](double) {}).result.members;
     };
     EXPECT_TRUE(run_forecast(make_runtime_backend(neap::Client::start_local({.worker_count = 4, .checks_races = true}),
                                                   FLOOD_MODULE, false)) ==
@@ -79,8 +73,7 @@ TEST_P(SuperstepTest, TilesCountTheCellUpdatesOfTheSequentialDriver) {
         duration_s = 300
         members = 2)");
     const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
-      const ForecastRun run = backend->run_forecast(
-          scenario, [] {}, [](double) {});
+      const ForecastRun run = backend->run_forecast(scenario, {}, [](double) {});
       return std::pair(run.update_counts, run.result.measurement);
     };
     const UpdateCounts expected = run_forecast(make_sequential_backend(kDefaultKernels, 1)).first;

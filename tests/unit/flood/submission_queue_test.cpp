@@ -2,13 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
 namespace flood {
 namespace {
 
 TEST(SubmissionQueueTest, LargeForecastsUploadInTurnByDecreasingSize) {
-  const std::vector<size_t> cell_counts = {10'000'000, 40'000'000, 20'000'000, 50'000'000, 30'000'000};
+  const std::vector<size_t> cell_counts = {50'000'000, 80'000'000, 60'000'000, 90'000'000, 70'000'000};
   SubmissionQueue queue(cell_counts, 64);
   std::vector<size_t> uploaded_indexes;
   std::vector<std::jthread> threads(cell_counts.size());
@@ -40,6 +41,18 @@ TEST(SubmissionQueueTest, SmallForecastsOverlapTheLargestWhileTheNextLoads) {
   queue.remove_forecast(2);
   second_largest.join();
   EXPECT_TRUE(has_uploaded);
+}
+
+TEST(SubmissionQueueTest, OnlyTheMemoryOfUploadedForecastsDelaysTheNext) {
+  SubmissionQueue queue({200'000'000, 100'000'000, 50'000'000}, 1);
+  queue.finish_upload(0);
+  queue.wait_to_load(1);
+  queue.wait_to_upload(1);
+  queue.finish_upload(1);
+  auto load = std::async(std::launch::async, [&] { queue.wait_to_load(2); });
+  EXPECT_EQ(load.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  queue.remove_forecast(0);
+  load.get();
 }
 
 }  // namespace
