@@ -11,7 +11,9 @@
 namespace neap {
 namespace {
 
-/// One class of difference is within the error of the speeds, and an exchange copies two shards.
+/// Equal machines are often published as adjacent classes.
+constexpr int kMaxEqualClassDifference = 1;
+/// An exchange copies two shards.
 constexpr int64_t kMinExchangeGain = 2;
 /// A search for each site that is nobody's partner would take cubic time in a pool of two unequal hosts.
 constexpr int kMaxInsertionSearchCount = 2;
@@ -102,7 +104,8 @@ class RingPlanner {
     }
     const int64_t weight = (defects.shares_host && has_several_hosts_ ? 16 : 0) + (defects.is_distant ? 4 : 0) +
                            (defects.shares_zone && has_several_zones_ ? 1 : 0);
-    return weight * kDefectCost + std::abs(primary.site->capacity_class - partner.site->capacity_class);
+    const int difference = std::abs(primary.site->capacity_class - partner.site->capacity_class);
+    return weight * kDefectCost + (difference > kMaxEqualClassDifference ? difference : 0);
   }
 
   void keep_partners() {

@@ -7,7 +7,8 @@
 //  1. A site that is the target of several primaries keeps the one with the most bytes there.
 //  2. Each other primary gets a site that is nobody's partner, or else it takes over the partner of a primary that gets
 //     such a site. So a newcomer is inserted behind the youngest site, which has no state yet.
-//  3. Two primaries exchange their partners while that removes a defect, or two classes of difference in capacity.
+//  3. Two primaries exchange their partners while that removes a defect, or lessens a difference in capacity of two
+//     classes or more.
 #pragma once
 
 #include <span>

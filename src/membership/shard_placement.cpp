@@ -15,6 +15,8 @@ namespace {
 /// A site that holds the backups of only one other site may hold this many, however low the average is. So a site that
 /// inherits the shards of leavers keeps one partner, unless it inherits most of the pool's.
 constexpr size_t kMaxPartnerBackupCount = 8;
+/// From this mean number of recomputable shards on, a joining site adopts a large one too.
+constexpr size_t kMaxShardsPerSite = 2;
 /// Bounds the leader's step. Two or three passes are usual, and the next view continues.
 constexpr int kMaxBalancingPassCount = 16;
 
@@ -35,8 +37,6 @@ struct Candidate : PlacementSite {
                                                              : std::pair<uint64_t, uint64_t>();
   }
 };
-
-size_t get_primary_count(const Candidate& candidate) { return candidate.primaries.size(); }
 
 /// The largest shards are placed first, while most sites still have room.
 void sort_by_size(std::vector<ShardConfig*>& shards) {
@@ -161,6 +161,17 @@ class KindPlanner {
            (kind_ == ShardKind::kCatalog || destination.primaries.empty());
   }
 
+  /// A large recomputable shard would reach a new site only after two copies, a flush and any replay. That site gets a
+  /// new shard instead, to which plans move anchors. Shards are never retired, so this has a limit.
+  bool is_adoptable(const ShardConfig& config) const {
+    return kind_ != ShardKind::kRecomputable || config.byte_count == 0 ||
+           shards_.size() >= kMaxShardsPerSite * candidates_.size();
+  }
+  bool has_adoptable_shard(const Candidate& candidate) const {
+    return std::ranges::any_of(candidate.primaries,
+                               [this](const ShardConfig* config) { return is_adoptable(*config); });
+  }
+
   void move_primary(ShardConfig& config, Candidate& source, Candidate& destination) {
     std::erase(source.primaries, &config);
     set_primary(config, destination);
@@ -178,14 +189,16 @@ class KindPlanner {
       }
     }
     while (true) {
-      Candidate& source = *std::ranges::max_element(candidates_, {}, get_primary_count);
+      Candidate& source = *std::ranges::max_element(candidates_, {}, [this](const Candidate& candidate) {
+        return has_adoptable_shard(candidate) ? candidate.primaries.size() : 0;
+      });
       Candidate& destination = find_least_loaded();
-      if (!should_move_primary(source, destination)) {
+      if (!has_adoptable_shard(source) || !should_move_primary(source, destination)) {
         break;
       }
       // A shard that has yet to reach the source is the cheapest to redirect.
       ShardConfig* config = *std::ranges::min_element(source.primaries, {}, [&](const ShardConfig* shard) {
-        return std::pair(shard->primary.site == source.site, shard->backup.site == source.site);
+        return std::tuple(!is_adoptable(*shard), shard->primary.site == source.site, shard->backup.site == source.site);
       });
       move_primary(*config, source, destination);
     }

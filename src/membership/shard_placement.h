@@ -3,8 +3,8 @@
 // Each kind of shard is placed by itself, on the active sites that are not evacuating. Catalog shards use only the
 // always-on sites if there are at least two of them.
 //  1. A target that is still eligible stays. Otherwise a site that has a replica takes over, else the least loaded one.
-//  2. A site with no work shard adopts one from a site with several, or gets a new one. Catalog shards move until the
-//     sites' counts differ by at most one.
+//  2. A site with no work shard adopts one from a site with several, unless that is a large recomputable one, or gets a
+//     new one. Catalog shards move until the sites' counts differ by at most one.
 //  3. A backup moves only off a site that has well over the average, or to lessen its PairDefects.
 //  4. Among equal sites, a large shard goes to the one that awaits, and then holds, the fewest bytes.
 //  5. A new backup of a recomputable shard goes to the primary's *partner*, which has its other backups, or else to the

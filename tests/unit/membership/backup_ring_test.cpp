@@ -112,6 +112,19 @@ TEST_F(BackupRing, PairsSitesOfOneCapacityOnceTheirSpeedsAreKnown) {
   EXPECT_LE(std::ranges::count_if(list_partners(), is_unequal), 4);
 }
 
+TEST_F(BackupRing, AdjacentSpeedClassesMoveNoBackup) {
+  for (SiteId site = 1; site <= 60; ++site) {
+    join_site(site);
+  }
+  copy_count = 0;
+  std::mt19937_64 random(1);
+  for (int step = 0; step < 200; ++step) {
+    view.sites.at(1 + random() % 60).profile.speed_class = static_cast<int8_t>(random() % 2);
+    converge();
+  }
+  EXPECT_EQ(copy_count, 0);
+}
+
 TEST_F(BackupRing, PassiveBackupsDoNotFollowTheSpeeds) {
   for (SiteId site = 1; site <= 30; ++site) {
     join_site(site);

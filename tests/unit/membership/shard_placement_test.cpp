@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <random>
+#include <ranges>
 
 #include "view_builder.h"
 
@@ -55,6 +56,24 @@ TEST(ShardPlacement, BackupTakesOverAndJoinerAdoptsSurplus) {
   converge_shards(view);
   EXPECT_EQ(view.next_shard_id, shard + 1);
   EXPECT_EQ(count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_primary).size(), 40);
+}
+
+TEST(ShardPlacement, AJoinerAdoptsALargeRecomputableShardOnlyIfShardsAreMany) {
+  View view = build_view(10);
+  const auto count_shards = [&view] {
+    return std::ranges::count(std::views::values(view.shards), ShardKind::kRecomputable, &ShardConfig::kind);
+  };
+  for (SiteId site = 11; site <= 40; ++site) {
+    for (auto& [shard, config] : view.shards) {
+      config.byte_count = config.kind == ShardKind::kRecomputable ? uint64_t{1} << 30U : 0;
+    }
+    announce_site(view, view.sites.at(site - 1), SiteState::kLeaving);
+    converge_shards(view);
+    announce_site(view, make_site(site));
+    converge_shards(view);
+    EXPECT_EQ(count_shards(), std::min<SiteId>(site, 20)) << "site " << site;
+    EXPECT_EQ(count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_primary).size(), 10);
+  }
 }
 
 TEST(ShardPlacement, LargeShardsOfLeaversMoveToDistinctSites) {
@@ -225,6 +244,32 @@ TEST(ShardPlacement, UnequalZonesAreSeparatedInEveryJoinOrder) {
     do {
       expect_separate_zones(zones, /*has_one_host=*/false);
     } while (std::ranges::next_permutation(zones).found);
+  }
+}
+
+TEST(ShardPlacement, ZonesAreSeparatedIfAllSitesAreEquallyFarApart) {
+  for (const uint16_t round_trip_ms : {0, 5, 20}) {
+    for (const PlacementOptions options : {PlacementOptions(), PlacementOptions{.has_active_backups = true}}) {
+      std::string zones = "aaabbc";
+      do {
+        View view = build_view(0);
+        for (SiteId site = 1; site <= zones.size(); ++site) {
+          SiteInfo info = make_site(site);
+          info.zone = zones[site - 1];
+          info.worker_count = 4;
+          announce_site(view, info);
+          converge_shards(view, options);
+          // A site measures its distances after its join. The leader publishes none.
+          SiteProfile& profile = view.sites.at(site).profile;
+          profile.landmark_round_trip_ms = profile.min_round_trip_ms = site == 1 ? 0 : round_trip_ms;
+          converge_shards(view, options);
+        }
+        for (const auto& [shard, config] : view.shards) {
+          EXPECT_NE(view.sites.at(config.primary.site).zone, view.sites.at(config.backup.site).zone)
+              << "zones " << zones << ", round_trip_ms " << round_trip_ms << ", shard " << shard;
+        }
+      } while (std::ranges::next_permutation(zones).found);
+    }
   }
 }
 
