@@ -114,8 +114,8 @@ BatchPolicy WorkShard::select_batch_policy() const {
   // A leaver stops its workers before the view shows the move.
   const bool has_workers = dispatcher_.get_worker_count() > 0;
   BatchPolicy policy{.may_defer = has_workers && config.target_primary == config.primary.site};
-  const SiteInfo* backup = view.find_site(config.backup.site);
-  if (backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite) {
+  // A backup with no workers replays on other sites.
+  if (config.backup.site != kNoSite) {
     // Until the move can begin, unlogged tasks would only fill the link.
     const bool is_move_due = config.target_primary == config.backup.site && !config.is_backup_incomplete() &&
                              !is_replaying() &&

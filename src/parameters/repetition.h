@@ -7,6 +7,13 @@ namespace neap::parameters {
 
 /// From this age on, a backup's repetition precedes the site's own tasks. Younger ones only fill their waits.
 NEAP_PARAMETER(Duration, urgent_backup_age, 250ms, 10ms, 1s);
+/// A replay that has had too few workers for this long moves to another site.
+NEAP_PARAMETER(Duration, replay_starvation_time, 400ms, 4ms, 10s);
+/// The body of a moving anchor is precopied if its task takes at most this part of the time up to which it is logged
+/// (SiteLimits::flush_run_time_per_byte). The default is about the time of the body on an office link. 0 turns it off.
+NEAP_PARAMETER(double, max_precopy_run_time_fraction, 0.1, 0, 1);
+/// A site sends at most this many precopied bodies at once. Further ones would only lengthen each one's catch-up.
+NEAP_PARAMETER(size_t, max_precopy_count, 2, 1, 8);
 /// Bounds the audits that a site holds for others.
 NEAP_PARAMETER(size_t, max_queued_audit_count, 256, 16, 1024);
 /// An audit waits at most this long for an idle worker.

@@ -1,8 +1,7 @@
 // How a site, the *requester*, has a task repeated on another, the *server*. Over Service::kRetry.
 //
 //   Offer          To a few sites, for a retry or the required audit of a long task. Each keeps it until it has a
-//   worker
-//                  and, for a second run, finds the task overdue by its own run times.
+//                  worker and, for a second run, finds the task overdue by its own run times.
 //   Acceptance     The requester answers with Start, and sends Cancellation to the other sites.
 //   Start          The task's inputs. A short audit and an arbitration have no offer.
 //   ItemRequest -> ItemSnapshot   For each undeclared access of a retry. Other runs have all answers in their inputs.
@@ -10,7 +9,7 @@
 //   Heartbeat      From the requester, and echoed by the server.
 //   Cancellation   From either side.
 //
-// A sample is only a Start, which a SampleReport may answer. Replays and backups use no message of their own.
+// A sample is only a Start, which a SampleReport may answer. A GroupContent belongs to group_protocol.h.
 //
 // The frame and its transaction never leave the requester of a retry, which commits the first successful result and
 // drops all others. So effects count once, and all of this is soft state: if a message is lost, the heartbeats stop or
@@ -19,6 +18,7 @@
 
 #include "membership/messenger.h"
 #include "program/shard_messages.h"
+#include "repetition/group_protocol.h"
 #include "repetition/purpose.h"
 #include "repetition/task_inputs.h"
 
@@ -115,7 +115,7 @@ struct SampleReport {
 };
 
 using Content = std::variant<Offer, Acceptance, Fragment, Start, ItemRequest, ItemSnapshot, Completion, Heartbeat,
-                             Cancellation, SampleReport>;
+                             Cancellation, SampleReport, GroupContent>;
 
 struct Envelope {
   uint64_t request_id = 0;  ///< The same for all offers and runs of one task.

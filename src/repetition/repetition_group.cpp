@@ -41,7 +41,27 @@ std::optional<TimePoint> RepetitionGroup::find_start_time() const {
 }
 
 const RepetitionGroup::Entry* RepetitionGroup::find_ready_entry() const {
-  return ready_indexes_.empty() || failure_timer_.is_pending() ? nullptr : &entries_.at(*ready_indexes_.begin());
+  const bool may_start = !ready_indexes_.empty() && !failure_timer_.is_pending() && !is_paused_;
+  return may_start ? &entries_.at(*ready_indexes_.begin()) : nullptr;
+}
+
+std::vector<const Repetition*> RepetitionGroup::list_unfinished_repetitions() const {
+  std::vector<const Repetition*> repetitions;
+  repetitions.reserve(entries_.size());
+  for (const auto& [index, entry] : entries_) {
+    repetitions.push_back(&entry.repetition);
+  }
+  return repetitions;
+}
+
+std::set<BodyId> RepetitionGroup::list_missing_bodies() const {
+  std::set<BodyId> ids;
+  for (const auto& [id, body] : bodies_) {
+    if (body.retain_count > 0 && body.contents.empty()) {
+      ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 void RepetitionGroup::add_repetition(Repetition repetition) {
@@ -60,6 +80,11 @@ void RepetitionGroup::add_repetition(Repetition repetition) {
   if (entry.missing_body_count == 0) {
     mark_ready(index);
   }
+}
+
+void RepetitionGroup::resume_repetitions() {
+  is_paused_ = false;
+  queue_.source_->request_dispatch();
 }
 
 void RepetitionGroup::cancel_repetitions() {

@@ -77,11 +77,18 @@ class RepetitionGroup {
   /// Changes a kRequiredAudit to a kAwaitedAudit.
   void set_purpose(RepetitionPurpose purpose);
   void answer_request(ItemSnapshot answer);
+  /// No further repetition starts until resume_repetitions().
+  void pause_repetitions() { is_paused_ = true; }
+  void resume_repetitions();
   /// Drops all repetitions, with no outcome.
   void cancel_repetitions();
   /// Returns the number of repetitions that have had no outcome.
   size_t get_unfinished_count() const { return entries_.size(); }
-  /// Returns when the oldest of them was added, or nullopt.
+  /// Returns them in their order. The inputs have references only to the bodies that are still missing.
+  std::vector<const Repetition*> list_unfinished_repetitions() const;
+  size_t get_ready_count() const { return ready_indexes_.size(); }
+  size_t get_running_count() const { return running_tasks_.size(); }
+  /// Returns when the oldest unfinished one was added, or nullopt.
   std::optional<TimePoint> get_oldest_add_time() const;
   /// Returns the number of cores that the running ones can use.
   size_t count_useful_threads() const { return running_tasks_.size() * max_thread_count_; }
@@ -97,6 +104,8 @@ class RepetitionGroup {
   void release_body(BodyId id);
   /// Returns null unless `id` is retained and has arrived.
   const Buffer* find_body(BodyId id) const;
+  /// Returns the ids that are retained and have not arrived.
+  std::set<BodyId> list_missing_bodies() const;
 
  private:
   friend class RepetitionQueue;
@@ -129,6 +138,7 @@ class RepetitionGroup {
   std::vector<TaskId> running_tasks_;
   size_t max_thread_count_ = 1;
   bool is_program_open_ = false;
+  bool is_paused_ = false;
   Timer failure_timer_;  ///< Reports a repetition that cannot start. None starts meanwhile.
 };
 

@@ -84,6 +84,7 @@ void RepetitionQueue::cancel_runs() {
   for (RepetitionGroup* group : std::views::join(groups_)) {
     cancel_runs(*group);
   }
+  close_audit_workers();
 }
 
 void RepetitionQueue::cancel_runs(RepetitionGroup& group) {

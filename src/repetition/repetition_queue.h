@@ -35,6 +35,8 @@ namespace neap {
 /// Sends a request to its catalog shard until it is answered. The handler never runs inside the call.
 using CatalogRequester = std::function<void(catalog::Request, absl::AnyInvocable<void(catalog::Reply)>)>;
 
+class RemoteGroupService;
+
 class RepetitionQueue {
  public:
   /// A backup's repetition has taken `run_time` here, and `origin_time` on `origin` unless that is kNoSite.
@@ -45,6 +47,9 @@ class RepetitionQueue {
                   CatalogRequester send_request);
   void set_source(TaskSource& source) { source_ = &source; }
   void set_backup_run_handler(BackupRunHandler handler) { on_backup_run_ = std::move(handler); }
+
+  void set_remote_groups(RemoteGroupService& service) { remote_groups_ = &service; }
+  RemoteGroupService& get_remote_groups() const { return *remote_groups_; }
 
   /// As in Executor, but each of several users may open and close a program.
   bool open_program(const ProgramUid& program, const Sha256Digest& module_digest);
@@ -80,7 +85,7 @@ class RepetitionQueue {
   void submit_lagging_tasks();
   /// Fills the capacity that the site's own tasks have left.
   void submit_idle_tasks();
-  /// Returns all running repetitions to their groups, and closes their programs.
+  /// Returns all running repetitions to their groups, and ends their worker processes.
   void cancel_runs();
 
   void handle_task_result(TaskResult result);
@@ -144,6 +149,7 @@ class RepetitionQueue {
   Executor& retrying_executor_;
   CatalogRequester send_request_;
   TaskSource* source_ = nullptr;
+  RemoteGroupService* remote_groups_ = nullptr;
   BackupRunHandler on_backup_run_;
   std::array<std::vector<RepetitionGroup*>, kRepetitionPurposeCount> groups_;
   absl::btree_map<TaskId, Run> runs_;

@@ -28,6 +28,14 @@ void BodyPusher::push_body(SiteId destination, ShardId receiver, uint64_t id, co
   context_.get_platform().reach_fault_point("replication.body_pushed");
 }
 
+void BodyPusher::record_received_body(ShardId receiver, uint64_t id, const Buffer& body) {
+  const auto push = pushes_.emplace(pushes_.end(), context_.get_platform().loop);
+  push->receiver = receiver;
+  push->id = id;
+  push->body = body;
+  schedule_erasure(push, kMinPreviewLifetime);
+}
+
 void BodyPusher::schedule_erasure(Iterator push, Duration delay) {
   push->timer.start(delay, [this, push] {
     Callback on_ended = std::move(push->on_ended);

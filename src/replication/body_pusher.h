@@ -18,6 +18,8 @@ class BodyPusher {
 
   /// See Shard::push_body(). `id` differs from those of all other pushes and previews.
   void push_body(SiteId destination, ShardId receiver, uint64_t id, const Buffer& body, Callback on_ended);
+  /// See BodyHandover::record_prepared_body().
+  void record_received_body(ShardId receiver, uint64_t id, const Buffer& body);
   void handle_receipt(const PushReceipt& receipt);
   /// Ends the pushes to `destination` without their receipts.
   void abandon_pushes(SiteId destination);

@@ -42,6 +42,7 @@ class Outbox {
 
   void add_message(ShardId receiver, Message message);
   void push_body(ShardId receiver, const Buffer& body, Callback on_ended);
+  BodyPusher& get_pusher() { return pusher_; }
   /// See Shard::is_channel_full().
   bool is_channel_full(ShardId receiver) const;
   bool has_unwritten_messages(ShardId receiver) const;

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/overloaded.h"
+#include "replication/loan_table.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
@@ -53,6 +54,10 @@ void Primary::call_when_acknowledged(ShardId receiver, Callback on_acknowledged)
   } else {
     call_when_saved(std::move(on_acknowledged));
   }
+}
+
+void Primary::announce_body(ShardId receiver, const Buffer& body) {
+  context_.get_loan_table().announce_packet(receiver, {{}, {body}});
 }
 
 void Primary::call_when_saved(Callback on_saved) {

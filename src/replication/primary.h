@@ -12,6 +12,7 @@
 #pragma once
 
 #include "replication/batch_scheduler.h"
+#include "replication/body_handover.h"
 #include "replication/followers.h"
 #include "replication/inbox.h"
 #include "replication/outbox.h"
@@ -20,7 +21,7 @@
 
 namespace neap::replication {
 
-class Primary final : public Shard {
+class Primary final : public Shard, public BodyHandover {
  public:
   /// Restores the state machine from `store`. Call handle_view_change() next.
   Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory& factory);
@@ -53,6 +54,14 @@ class Primary final : public Shard {
   double get_crash_rate() const override { return context_.get_crash_rate(); }
   Duration get_save_time() const override { return save_time_; }
   Duration get_congested_time() const override { return congested_time_; }
+
+  void announce_body(ShardId receiver, const Buffer& body) override;
+  void accept_prepared_body(ShardId sender, uint64_t push_id, const Buffer& body) override {
+    previews_.add_body({sender, push_id, body});
+  }
+  void record_prepared_body(ShardId receiver, uint64_t push_id, const Buffer& body) override {
+    outbox_.get_pusher().record_received_body(receiver, push_id, body);
+  }
 
   /// Puts the last changes into the store and destroys the state machine, if it still runs.
   void stop_state_machine();

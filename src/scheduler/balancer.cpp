@@ -28,7 +28,8 @@ Balancer::Balancer(Platform& platform, const Membership& membership, Messenger& 
       select_shard_(std::move(select_shard)),
       planner_(platform, membership, messenger, parts_, candidates_, prefetcher_,
                [this](const TransferOrder& order) { handle_message(membership_.get_local_process().site, order); }),
-      migrator_(platform, messenger, parts_, [this](const TransferEnd& end) { handle_message(kNoSite, end); }) {}
+      migrator_(platform, messenger, dispatcher, parts_,
+                [this](const TransferEnd& end) { handle_message(kNoSite, end); }) {}
 
 void Balancer::place_anchors() {
   const bool is_transferring = std::ranges::any_of(locks_, [](const auto& entry) {

@@ -22,6 +22,7 @@ bool should_push_body(const FrameRunner& runner, const ItemId& anchor) {
 }  // namespace
 
 void Migrator::start_transfers(const TransferOrder& order) {
+  precopier_.cancel_precopies(order.collection);
   Migration& migration = migrations_[order.collection] = {order.plan_id, platform_.loop.get_time(), order.transfers};
   for (const Transfer& transfer : order.transfers) {
     NEAP_ASSERT(transfer.receiver_shard > kCatalogShardCount);
@@ -31,6 +32,12 @@ void Migrator::start_transfers(const TransferOrder& order) {
     migration.core_share = runner->get_link().get_peak_core_share();
   }
   send_anchors();
+}
+
+void Migrator::cancel_transfers(const CollectionId& collection) {
+  if (migrations_.erase(collection) > 0) {
+    precopier_.cancel_precopies(collection);
+  }
 }
 
 bool Migrator::is_link_reserved(float core_share) {
@@ -91,55 +98,101 @@ void Migrator::send_chunk(const TransferEnd& end, Migration& migration, Transfer
   Shard& shard = runner.get_link().get_shard();
   const absl::flat_hash_set<ItemId> running_anchors = runner.list_running_anchors();
   std::vector<ItemId> other_anchors;
-  std::vector<ItemId> pushed_anchors;
+  std::vector<ItemId> large_anchors;
   size_t byte_count = 0;
   std::erase_if(transfer.anchors, [&](const ItemId& anchor) {
-    if (graph.get_anchors().get_frame_count(anchor) == 0 || running_anchors.contains(anchor)) {
+    if (graph.get_anchors().get_frame_count(anchor) == 0) {
       return false;
     }
-    if (shard.get_id() != transfer.receiver_shard && !graph.is_anchor_held(anchor)) {
-      (should_push_body(runner, anchor) ? pushed_anchors : other_anchors).push_back(anchor);
-      byte_count += graph.get_placement().get_body_size(anchor);
+    const bool is_moved = shard.get_id() != transfer.receiver_shard && !graph.is_anchor_held(anchor);
+    const bool is_large = is_moved && should_push_body(runner, anchor);
+    if ((is_large && advance_precopy(end.collection, migration, transfer, runner, anchor)) ||
+        running_anchors.contains(anchor)) {
+      return false;
+    }
+    if (is_moved) {
+      (is_large ? large_anchors : other_anchors).push_back(anchor);
+      byte_count +=
+          precopier_.has_precopy(end.collection.attempt, anchor) ? 0 : graph.get_placement().get_body_size(anchor);
     }
     return true;
   });
-  if (other_anchors.empty() && pushed_anchors.empty()) {
+  if (other_anchors.empty() && large_anchors.empty()) {
     return;
   }
   runner.cancel_runnable_runs();
   runner.give_anchors(transfer.receiver_shard, other_anchors);
   if (byte_count >= kMinBulkBytes) {
-    migration.start_time = migration.byte_count == 0 ? platform_.loop.get_time() : migration.start_time;
-    migration.byte_count += byte_count;
+    count_bytes(migration, byte_count);
     ++migration.pending_counts[transfer.receiver];
     shard.call_when_acknowledged(transfer.receiver_shard,
                                  [this, end, receiver = transfer.receiver] { end_chunk(end, receiver); });
   }
-  for (const ItemId& anchor : pushed_anchors) {
+  for (const ItemId& anchor : large_anchors) {
     ++migration.pending_counts[transfer.receiver];
-    push_anchor(end, transfer, runner, anchor);
+    graph.hold_anchor(anchor);
+    const HeldAnchor held{end, anchor, shard.get_id(), transfer.receiver, transfer.receiver_shard};
+    precopier_.has_precopy(end.collection.attempt, anchor) ? hand_over_anchor(held, runner) : push_anchor(held, runner);
   }
   platform_.reach_fault_point("transfer.sent");
 }
 
-void Migrator::push_anchor(const TransferEnd& end, const Transfer& transfer, FrameRunner& runner,
-                           const ItemId& anchor) {
-  Shard& shard = runner.get_link().get_shard();
-  const auto give_anchor = [this, &shard, end, anchor, receiver = transfer.receiver,
-                            receiver_shard = transfer.receiver_shard] {
-    // The attempt may have ended meanwhile. If all its frames are held, it may seem dormant.
-    for (FrameRunner* holder : parts_.get_all_runners()) {
-      if (holder->get_link().get_id() == end.collection.attempt && &holder->get_link().get_shard() == &shard) {
-        holder->get_graph().release_anchor(anchor);
-        if (holder->get_graph().get_anchors().get_frame_count(anchor) > 0) {
-          holder->give_anchors(receiver_shard, std::span(&anchor, 1));
-        }
-      }
+bool Migrator::advance_precopy(const CollectionId& collection, Migration& migration, const Transfer& transfer,
+                               FrameRunner& runner, const ItemId& anchor) {
+  if (precopier_.has_precopy(collection.attempt, anchor)) {
+    return !precopier_.is_anchor_due(collection.attempt, anchor);
+  }
+  if (transfer.receiver == runner.get_link().get_local_site() || !precopier_.is_worth_precopying(runner, anchor)) {
+    return false;
+  }
+  if (precopier_.has_capacity()) {
+    precopier_.start_precopy(collection, runner, anchor, transfer);
+    count_bytes(migration, runner.get_graph().get_placement().get_body_size(anchor));
+  }
+  return true;
+}
+
+void Migrator::count_bytes(Migration& migration, size_t byte_count) const {
+  migration.start_time = migration.byte_count == 0 ? platform_.loop.get_time() : migration.start_time;
+  migration.byte_count += byte_count;
+}
+
+FrameRunner* Migrator::find_holder(const HeldAnchor& held) const {
+  // If all frames of the attempt are held, it may seem dormant.
+  const auto holder = std::ranges::find_if(parts_.get_all_runners(), [&held](const FrameRunner* runner) {
+    return runner->get_link().get_id() == held.end.collection.attempt &&
+           runner->get_link().get_shard().get_id() == held.shard && runner->get_graph().is_anchor_held(held.anchor);
+  });
+  return holder == parts_.get_all_runners().end() ? nullptr : *holder;
+}
+
+void Migrator::hand_over_anchor(const HeldAnchor& held, FrameRunner& runner) {
+  precopier_.hand_over(runner, held.anchor, [this, held](bool is_handed_over) {
+    FrameRunner* holder = find_holder(held);
+    if (!is_handed_over && holder != nullptr && should_push_body(*holder, held.anchor)) {
+      push_anchor(held, *holder);
+    } else {
+      give_anchor(held);
     }
-    shard.call_when_saved([this, end, receiver] { end_chunk(end, receiver); });
-  };
-  runner.get_graph().hold_anchor(anchor);
-  shard.push_body(transfer.receiver_shard, runner.get_graph().get_items().find_item(anchor)->body, give_anchor);
+  });
+}
+
+void Migrator::push_anchor(const HeldAnchor& held, FrameRunner& runner) {
+  runner.get_link().get_shard().push_body(held.receiver_shard,
+                                          runner.get_graph().get_items().find_item(held.anchor)->body,
+                                          [this, held] { give_anchor(held); });
+}
+
+void Migrator::give_anchor(const HeldAnchor& held) {
+  FrameRunner* holder = find_holder(held);
+  if (holder == nullptr) {
+    return end_chunk(held.end, held.receiver);
+  }
+  holder->get_graph().release_anchor(held.anchor);
+  if (holder->get_graph().get_anchors().get_frame_count(held.anchor) > 0) {
+    holder->give_anchors(held.receiver_shard, std::span(&held.anchor, 1));
+  }
+  holder->get_link().get_shard().call_when_saved([this, held] { end_chunk(held.end, held.receiver); });
 }
 
 void Migrator::end_chunk(const TransferEnd& end, SiteId receiver) {
@@ -159,6 +212,7 @@ void Migrator::end_migrations() {
     if (migration.pending_counts.empty()) {
       parts_.record_transfers(static_cast<double>(migration.byte_count),
                               platform_.loop.get_time() - migration.start_time);
+      precopier_.cancel_precopies(entry.first);
       ends.push_back({migration.plan_id, entry.first});
     }
     return migration.pending_counts.empty();

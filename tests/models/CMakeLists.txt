@@ -34,6 +34,9 @@ add_mutation_tests(incomplete_backup)
 add_model_test(ownership_transfer OneFailover)
 add_mutation_tests(ownership_transfer)
 
+add_model_test(precopy ThreeTasks)
+add_mutation_tests(precopy)
+
 add_model_test(active_backup OneChange)
 add_model_test(active_backup TwoChanges -DMAX_CHANGE_COUNT=2)
 set(stale_confirmation_bounds -DMAX_CHANGE_COUNT=2)

@@ -396,8 +396,14 @@ void RetryingExecutor::handle_task_result(TaskResult result) {
   } else if (retry == nullptr) {
     retry = &add_retry(result.id, /*has_local_run=*/true);
   }
-  retry != nullptr ? handle_result(*retry, get_local_site(), std::move(result))
-                   : listener_->handle_task_result(std::move(result));
+  retry != nullptr ? handle_result(*retry, get_local_site(), std::move(result)) : forward_result(std::move(result));
+}
+
+void RetryingExecutor::forward_result(TaskResult result) {
+  if (on_result_) {
+    on_result_(result);
+  }
+  listener_->handle_task_result(std::move(result));
 }
 
 bool RetryingExecutor::should_await_server(const Retry& retry, const TaskResult& local_result) const {
@@ -481,7 +487,7 @@ void RetryingExecutor::deliver_result(Retry& retry, TaskResult result) {
   NEAP_ASSERT(!retry.pending_request);
   result.id = retry.get_id();
   erase_retry(retry);
-  listener_->handle_task_result(std::move(result));
+  forward_result(std::move(result));
 }
 
 }  // namespace neap

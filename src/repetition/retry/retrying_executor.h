@@ -20,6 +20,8 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
                    RunTimeHandler on_overdue_run);
 
   void set_source(TaskSource& source) { source_ = &source; }
+  /// `observer` sees the result of each retriable task before the listener does.
+  void set_result_observer(std::function<void(const TaskResult& result)> observer) { on_result_ = std::move(observer); }
 
   void set_listener(ExecutorListener* listener) override;
   bool has_capacity() const override;
@@ -101,12 +103,14 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
   void record_wasted_run(const Retry& retry, SiteId server, TaskResult& result);
   void stop_run(Retry& retry, SiteId site);
   void deliver_result(Retry& retry, TaskResult result);
+  void forward_result(TaskResult result);
 
   Membership& membership_;
   RepetitionPlacer& placer_;
   Platform& platform_ = placer_.get_platform();
   SiteHealth& health_;
   RunTimeHandler on_overdue_run_;
+  std::function<void(const TaskResult& result)> on_result_;
   TaskSource* source_ = nullptr;
   ExecutorListener* listener_ = nullptr;
   bool may_run_locally_ = true;

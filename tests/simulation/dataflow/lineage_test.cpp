@@ -357,5 +357,23 @@ TEST(Lineage, SiteWithoutWorkersReplaysOnAnotherSite) {
   EXPECT_EQ(get_program(fixture.client, program).rollback_count, 0);
 }
 
+TEST(Lineage, ABackupWithNoWorkersGetsOnlyTheLog) {
+  SimulatedClusterOptions options{.site_count = 4, .executor = {.min_task_duration = 2ms, .max_task_duration = 2ms}};
+  options.configure_site = [](size_t index, MembershipOptions& site) { site.worker_count = index < 3 ? 0 : 1; };
+  DataflowFixture fixture(options);
+  constexpr uint64_t kTaskCount = 40 * 30;
+  constexpr uint64_t kSmallTileBytes = 32000 * sizeof(uint64_t);
+  const std::vector<std::string> arguments{"40", "32000", "4", "30"};
+  const std::string expected_output = fixture.wait_for_output(fixture.submit_module("hashed_ring", arguments));
+  EXPECT_LT(fixture.cluster.get_host(3).get_traffic().sent_byte_count, kTaskCount * kSmallTileBytes / 4);
+  const ProgramUid program = fixture.submit_module("hashed_ring", arguments);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  simulator.run_for(1s);
+  fixture.cluster.restart_site(3);
+  EXPECT_EQ(fixture.wait_for_output(program), expected_output);
+  EXPECT_GT(simulator.get_fault_point_count("lineage.task_replayed"), 0);
+  EXPECT_EQ(get_program(fixture.client, program).rollback_count, 0);
+}
+
 }  // namespace
 }  // namespace neap
