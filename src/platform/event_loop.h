@@ -24,6 +24,8 @@ class EventLoop {
   /// Wall-clock time, which may jump or be wrong. No promise may depend on it.
   virtual int64_t get_unix_time_ms() const = 0;
   virtual uint64_t generate_random() = 0;
+  /// Returns the CPU time that the loop has used. Call it from a callback; it may cost a system call.
+  virtual Duration get_cpu_time() const { return {}; }
 
   /// Runs `callback` after `delay`, never inside this call. With a zero delay it runs after the events that are
   /// already pending, which is how work is batched. The returned id is never 0.

@@ -176,6 +176,12 @@ int64_t RealEventLoop::get_unix_time_ms() const {
 
 uint64_t RealEventLoop::generate_random() { return state_->random(); }
 
+Duration RealEventLoop::get_cpu_time() const {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 EventLoop::TimerId RealEventLoop::schedule_timer(Duration delay, Callback callback) {
   const TimePoint now = get_time();
   const TimerId id = state_->timers.add_timer(compute_deadline(now, delay), std::move(callback));

@@ -44,6 +44,7 @@ class RealEventLoop final : public EventLoop {
   int64_t get_unix_time_ms() const override;
   /// Seeded by the operating system; not suitable for keys.
   uint64_t generate_random() override;
+  Duration get_cpu_time() const override;
   TimerId schedule_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId id) override;
 

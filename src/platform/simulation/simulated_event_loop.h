@@ -25,7 +25,7 @@ class SimulatedEventLoop final : public EventLoop {
   /// Returns when the charged time ends, on the simulator's clock.
   TimePoint get_busy_end_time() const { return busy_end_time_; }
   /// Returns the sum of the charged times.
-  Duration get_cpu_time() const { return cpu_time_; }
+  Duration get_cpu_time() const override { return cpu_time_; }
 
   TimePoint get_time() const override;
   int64_t get_unix_time_ms() const override;

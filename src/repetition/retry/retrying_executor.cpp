@@ -471,7 +471,7 @@ void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult resul
 void RetryingExecutor::record_wasted_run(const Retry& retry, SiteId server, TaskResult& result) {
   platform_.trace.add_count("retry_completed_count", 1);
   platform_.reach_fault_point("retry.completed");
-  if (const auto local = retry.runs.find(get_local_site()); local != retry.runs.end()) {
+  if (const auto local = retry.runs.find(get_local_site()); local != retry.runs.end() && !health_.is_daemon_busy()) {
     const Duration age = local->second.age;
     health_.record_overdue_run(
         retry.start_time, age - local->second.queue_time,

@@ -22,6 +22,9 @@ constexpr Duration kMaxPeriod = 32min;
 constexpr int kHarmfulSlowdownScore = 3;
 constexpr int kMaxSlownessScore = 16;
 constexpr size_t kMaxReasonBytes = 300;
+constexpr Duration kCpuSampleInterval = 100ms;
+/// The kernel and a VPN take up to twice as much again for the same traffic, which leaves the workers next to nothing.
+constexpr double kMaxDaemonCoreShare = 0.3;
 
 }  // namespace
 
@@ -29,7 +32,22 @@ SiteHealth::SiteHealth(Platform& platform, Membership& membership) : platform_(p
   membership.add_view_handler([this](const ViewChange& /*change*/) { update_view(); });
 }
 
+void SiteHealth::sample_cpu_time() {
+  if (const TimePoint now = platform_.loop.get_time(); now - cpu_sample_time_ >= kCpuSampleInterval) {
+    const Duration cpu_time = platform_.loop.get_cpu_time();
+    daemon_core_count_ =
+        1.0 * (cpu_time - std::exchange(sampled_cpu_time_, cpu_time)) / (now - std::exchange(cpu_sample_time_, now));
+  }
+}
+
+bool SiteHealth::is_daemon_busy() {
+  sample_cpu_time();
+  const SiteInfo* site = membership_.get_view().find_site(membership_.get_local_process().site);
+  return site != nullptr && daemon_core_count_ > kMaxDaemonCoreShare * site->worker_count;
+}
+
 void SiteHealth::record_success(Duration run_time) {
+  sample_cpu_time();
   healthy_time_ += wasted_time_ == Duration() && slowness_score_ == 0 ? run_time : Duration();
   wasted_time_ = std::max(wasted_time_ - run_time, Duration());
 }

@@ -21,6 +21,9 @@ class SiteHealth {
   void record_success(Duration run_time);
   /// A run that was submitted at `start_time` has ended with `error`.
   void record_failure(TimePoint start_time, Duration run_time, const std::string& error);
+  /// Returns whether the daemon's own traffic has lately taken the workers' cores. That delays any task, and ends by
+  /// itself, so it says nothing about the machine or the task.
+  bool is_daemon_busy();
   /// A run was stopped after `run_time`, since another site had completed the task.
   void record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description);
   /// Any slow audit raises a suspicion, and only speed samples confirm it. Returns whether it needs another sample.
@@ -40,10 +43,14 @@ class SiteHealth {
   void resume_site();
   bool has_working_peer() const;
   void update_view();
+  void sample_cpu_time();
 
   Platform& platform_;
   Membership& membership_;
-  Duration wasted_time_{};  ///< Less the run time of the successful tasks since.
+  TimePoint cpu_sample_time_ = platform_.loop.get_time();
+  Duration sampled_cpu_time_ = platform_.loop.get_cpu_time();
+  double daemon_core_count_ = 0;  ///< Between the last two samples.
+  Duration wasted_time_{};        ///< Less the run time of the successful tasks since.
   uint32_t wasted_run_count_ = 0;
   TimePoint last_waste_time_;
   TimePoint last_count_time_;
