@@ -34,6 +34,9 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "retry_served_ns",
     // 1 if the site has workers, and cannot give commands their sandbox.
     "cannot_run_commands",
+    // Long steps of the daemon.
+    "event_loop_stall_count",
+    "event_loop_stall_ns",
     // Conflicts between tasks.
     "stale_run_count",
     "pin_timeout_count",

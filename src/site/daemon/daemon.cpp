@@ -10,6 +10,7 @@
 #include "daemon/leave_time_file.h"
 #include "daemon/logger.h"
 #include "daemon/memory_size.h"
+#include "daemon/stall_monitor.h"
 #include "daemon/stop_signals.h"
 #include "membership/large_pool.h"
 #include "platform/real/disk_storage.h"
@@ -191,6 +192,7 @@ SiteExit run_site(const DaemonOptions& options) {
   });
   site.start_usage_reports();
   DiskMonitor disk_monitor(loop, *storage, std::bind_front(&Site::set_disk_stalled, &site));
+  StallMonitor stall_monitor(platform);
   std::optional<CounterFile> counter_file;
   if (!options.counter_file.empty()) {
     counter_file.emplace(loop, options.counter_file, std::chrono::milliseconds(options.counter_interval_ms), site,
