@@ -23,7 +23,8 @@ class DrainWorkload final : public ProgramWorkload {
   std::vector<double> plan_work(const ClusterResources& resources, HostGroup& hosts) override {
     const Options& options = get_context().options;
     const uint32_t leaver_count = get_context().schedule.get_leaver_count();
-    const uint32_t holder_count = std::max(1U, leaver_count / kLeaversPerHolder);
+    const uint32_t default_holder_count = std::max(1U, leaver_count / kLeaversPerHolder);
+    const uint32_t holder_count = options.holder_count.value_or(default_holder_count);
     const double host_mib = resources.memory_bytes_per_site * options.site_count / options.host_count / kMebibyte;
     // Several holders and their replicas may share a host by chance.
     const double holders_per_host = std::max(0.5, static_cast<double>(holder_count) / options.host_count);
@@ -31,7 +32,8 @@ class DrainWorkload final : public ProgramWorkload {
     const double held_mib =
         options.data_mib.value_or(std::min(full_mib, host_mib / holders_per_host / kMemoryPerHeldByte));
     spec_ = {options.seed, holder_count, static_cast<uint32_t>(std::ceil(held_mib * kMebibyte / kHeldItemBytes)),
-             kFramesPerHolder, static_cast<uint64_t>(kHolderPaddingS / resources.costs_s[kPaddingStep])};
+             std::max<uint64_t>(kFramesPerHolder * default_holder_count / holder_count, 1),
+             static_cast<uint64_t>(kHolderPaddingS / resources.costs_s[kPaddingStep])};
     return ProgramWorkload::plan_work(resources, hosts);
   }
 
@@ -40,6 +42,10 @@ class DrainWorkload final : public ProgramWorkload {
     held_run_.emplace(ProgramSpec{.held_state = spec_}, MeshSpec(), get_context().options.module_path);
     held_run_->submit_program(cluster.client);
     held_run_->wait_for_progress(cluster.client, get_time_s() + get_context().options.timeout_s);
+    if (get_context().options.server_count > 0) {
+      // Otherwise the first checkpoint would count as traffic of the drain.
+      held_run_->wait_for_checkpoint(cluster.client, get_time_s() + get_context().options.timeout_s);
+    }
     sleep_interruptibly(4e-3 * *get_context().options.sample_ms);  // The counter files show the state too.
     std::vector<SiteStatus> sites = cluster.client.get_status().sites;
     std::vector<uint32_t> holders;
@@ -77,6 +83,10 @@ class DrainWorkload final : public ProgramWorkload {
   void add_figures(Json& report) const override {
     ProgramWorkload::add_figures(report);
     report["held_state_attempt_count"] = held_run_->get_program().attempt_number;
+    if (get_context().options.server_count > 0) {
+      report["sent_state_ratio"] =
+          report["sent_bytes"].get<double>() / spec_.holder_count / spec_.items_per_holder / kHeldItemBytes;
+    }
     report["sizes"].update(Json{{"holder_count", spec_.holder_count},
                                 {"item_bytes_per_holder", spec_.items_per_holder * kHeldItemBytes},
                                 {"frames_per_holder", spec_.frames_per_holder}});

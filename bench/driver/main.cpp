@@ -76,6 +76,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("--all-at-once", options.is_all_at_once, "The sites of a storm or a drain move at the same moment");
   add_number(app, "--servers", options.server_count, 0, 4096,
              "So many sites are always on, and a drain includes all others");
+  add_number(app, "--holders", options.holder_count, 1, 4096, "drain: sites that hold items (default: 1 leaver in 20)");
   app.add_flag("--announce-leaves", options.announces_leaves, "Sites know their leave times, as with a schedule");
   add_number(app, "--crash-interval", options.crash_interval_s, 0, 1e5, "Seconds between crashes; 0 means none");
   add_number(app, "--max-crashes", options.max_crash_count, 0, 1e5, "Crashes end after this many")
@@ -185,6 +186,7 @@ void complete_options(const WorkloadEntry& workload, Options& options) {
                     "--host-count needs --join and --key-file, a file of 64 hexadecimal digits that all hosts share");
   require_condition(options.slow_site_count + options.broken_site_count < options.site_count,
                     "expected --slow-sites + --broken-sites < --sites");
+  require_condition(options.holder_count <= options.site_count, "--holders: expected at most --sites");
   require_condition(options.server_count != 1 && options.server_count < options.site_count,
                     "--servers: expected at least 2, and fewer than --sites");
   for (const auto& [time_s, site_count] : options.power_cuts) {

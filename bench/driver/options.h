@@ -26,6 +26,7 @@ struct Options {
   bool is_all_at_once = false;
   uint32_t server_count = 0;  ///< The first sites are always on. If there are any, a drain includes all others.
   bool announces_leaves = false;
+  std::optional<uint32_t> holder_count;
   std::optional<double> crash_interval_s;
   uint32_t max_crash_count = 1000;
   uint32_t slow_site_count = 0;

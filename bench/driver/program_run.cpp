@@ -23,6 +23,14 @@ void ProgramRun::wait_for_progress(Client& client, double deadline_s) {
   }
 }
 
+void ProgramRun::wait_for_checkpoint(Client& client, double deadline_s) {
+  while (program_.checkpoint_task_count < program_.task_count) {
+    sleep_interruptibly(0.5);
+    program_ = client.get_program(program_.id);
+    check_program(client, deadline_s);
+  }
+}
+
 void ProgramRun::wait_for_output(Client& client, double deadline_s) {
   for (double progress_s = get_time_s(); !program_.has_ended(); check_program(client, deadline_s)) {
     try {

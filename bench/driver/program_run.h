@@ -19,6 +19,8 @@ class ProgramRun {
   void submit_program(Client& client);
   /// Returns once the program has reported all its progress units. Throws as wait_for_output() does.
   void wait_for_progress(Client& client, double deadline_s);
+  /// Returns once a checkpoint includes all tasks so far. Throws as wait_for_output() does.
+  void wait_for_checkpoint(Client& client, double deadline_s);
   /// Throws if the program fails, or has not ended at `deadline_s`.
   void wait_for_output(Client& client, double deadline_s);
   bool verify_answers() const { return output_ == job_.expected_output; }
