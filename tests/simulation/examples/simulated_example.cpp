@@ -1,6 +1,7 @@
 #include "examples/simulated_example.h"
 
 #include <cmath>
+#include <ranges>
 
 #include "simulation_support/modelled_executor.h"
 #include "simulation_support/simulated_cluster.h"
@@ -73,10 +74,12 @@ ExampleModel make_model(const std::string& name, const bench::ExampleArguments& 
           }};
 }
 
+using TaskHandler = std::function<void(const FrameId& frame, double task_s)>;
+
 class ExampleExecutor : public ModelledExecutor {
  public:
   ExampleExecutor(Executor& executor, EventLoop& loop, const WorkerModel& workers, const ExampleModel& model,
-                  ModelledBodies& bodies, std::function<void(double)> on_task)
+                  ModelledBodies& bodies, TaskHandler on_task)
       : ModelledExecutor(executor, loop, workers), model_(model), bodies_(bodies), on_task_(std::move(on_task)) {}
 
   bool can_fuse_tasks() const override { return false; }
@@ -84,8 +87,9 @@ class ExampleExecutor : public ModelledExecutor {
  private:
   void shrink_inputs(Task& task) override {
     for (ItemSnapshot& item : task.items) {
-      if (!item.body.empty()) {
-        item.body = Buffer::copy_from(std::string(model_.get_visible_size(item.body.size()), 0));
+      // A repeated body is omitted.
+      if (const size_t size = item.body.size() + std::exchange(item.omitted_tail_bytes, 0); size > 0) {
+        item.body = Buffer::copy_from(std::string(model_.get_visible_size(size), 0));
       }
     }
     tasks_[task.id] = task;
@@ -97,14 +101,15 @@ class ExampleExecutor : public ModelledExecutor {
         write.body = bodies_.make_body(model_.get_body_size(write));
       }
     }
-    const double task_s = model_.get_task_s(tasks_.extract(result.id).mapped(), result);
-    on_task_(task_s);
+    const Task task = std::move(tasks_.extract(result.id).mapped());
+    const double task_s = model_.get_task_s(task, result);
+    on_task_(task.frame, task_s);
     return kBaseTaskTime + Duration(std::llround(task_s * 1e9));
   }
 
   const ExampleModel& model_;
   ModelledBodies& bodies_;
-  std::function<void(double)> on_task_;
+  TaskHandler on_task_;
   std::map<TaskId, Task> tasks_;
 };
 
@@ -115,7 +120,8 @@ ExampleReport simulate_example(const ExampleOptions& options) {
       bench::plan_example(options.name, options.site_count, options.site_count, options.duration_s);
   const ExampleModel model = make_model(options.name, plan.arguments);
   ModelledBodies bodies(kMaxBodyBytes);
-  std::vector<std::pair<TimePoint, double>> task_times_s;
+  // A frame counts once, even if it is recalled from a worker or audited.
+  std::map<FrameId, std::pair<TimePoint, double>> task_times_s;
   uint32_t started_count = 0;
   std::optional<SimulatedCluster> cluster;
   const auto wrap_executor = [&](Executor& executor, EventLoop& loop) {
@@ -125,8 +131,8 @@ ExampleReport simulate_example(const ExampleOptions& options) {
                               .task_cpu_time = 30us,
                               .token_cpu_time = 2us,
                               .daemon_interference = 1};
-    return std::make_unique<ExampleExecutor>(executor, loop, workers, model, bodies, [&](double task_s) {
-      task_times_s.emplace_back(cluster->get_simulator().get_time(), task_s);
+    return std::make_unique<ExampleExecutor>(executor, loop, workers, model, bodies, [&](FrameId frame, double task_s) {
+      task_times_s.try_emplace(frame, cluster->get_simulator().get_time(), task_s);
     });
   };
   cluster.emplace(
@@ -156,7 +162,7 @@ ExampleReport simulate_example(const ExampleOptions& options) {
   ExampleReport report{.makespan_s = std::chrono::duration<double>(simulator.get_time() - start_time).count(),
                        .busy_fractions = std::vector<double>(kIntervalCount)};
   const double core_s = report.makespan_s * options.site_count;
-  for (const auto& [time, task_s] : task_times_s) {
+  for (const auto& [time, task_s] : std::views::values(task_times_s)) {
     report.efficiency += task_s / core_s;
     report.busy_fractions.at((time - start_time) * kIntervalCount / (simulator.get_time() - start_time)) +=
         task_s * kIntervalCount / core_s;

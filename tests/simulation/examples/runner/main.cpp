@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "examples/simulated_example.h"
+#include "parameters/table.h"
 
 int main(int argc, char** argv) try {
   neap::ExampleOptions options;
@@ -19,6 +20,10 @@ int main(int argc, char** argv) try {
   app.add_option("--kibibyte-cpu-us", options.kibibyte_cpu_us)->check(CLI::NonNegativeNumber);
   app.add_option("--speed-ratio", options.speed_ratio, "Of the fastest site to the slowest")
       ->check(CLI::PositiveNumber);
+  app.add_option("--set", "NAME=VALUE of a tuning parameter")
+      ->delimiter(',')
+      ->take_all()
+      ->each(neap::parameters::set_parameter);
   app.add_flag("--counters", prints_counters, "Also print the sums of the sites' counters");
   CLI11_PARSE(app, argc, argv);
   const neap::ExampleReport report = neap::simulate_example(options);
