@@ -27,5 +27,7 @@ add_library(peer_kernels MODULE peers/kernels.cpp driver/sequential.cpp driver/t
 target_include_directories(peer_kernels PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(peer_kernels PRIVATE neap_cli neap_warnings)
 
+add_subdirectory(peers/native)
+
 install(TARGETS neap-bench)
 install(TARGETS bench_module LIBRARY DESTINATION ${module_directory})

@@ -1,0 +1,27 @@
+# The C++ peers of compare_native.py. Each is built if its Debian package is installed: libopenmpi-dev, libstarpu-dev.
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(open_mpi QUIET IMPORTED_TARGET ompi-c)
+pkg_check_modules(starpu QUIET IMPORTED_TARGET starpumpi-1.3)
+if(NOT open_mpi_FOUND)
+  return()
+endif()
+
+add_library(native_peer_kernels STATIC kernels.cpp ../../driver/sequential.cpp ../../driver/timing.cpp)
+target_include_directories(native_peer_kernels PUBLIC ../.. ${PROJECT_SOURCE_DIR}/examples)
+target_compile_options(native_peer_kernels PUBLIC -O3 -ffp-contract=off)
+target_compile_definitions(native_peer_kernels PUBLIC OMPI_SKIP_MPICXX)
+target_link_libraries(native_peer_kernels PUBLIC neap_cli neap_warnings PkgConfig::open_mpi)
+
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/peers)
+add_custom_target(native_peers DEPENDS neap neap-worker)
+function(add_native_peer name)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE native_peer_kernels ${ARGN})
+  add_dependencies(native_peers ${name})
+endfunction()
+
+add_native_peer(mpi_stencil)
+add_native_peer(mpi_cholesky)
+if(starpu_FOUND)
+  add_native_peer(starpu_cholesky PkgConfig::starpu)
+endif()
