@@ -37,6 +37,7 @@ const std::map<std::string, WorkloadEntry> kWorkloads = {
     {"stencil", {create_program_workload}},
     {"hot-items", {create_program_workload, 2, {"accumulate", "write-range", "update", "write"}}},
     {"sealed-input", {create_program_workload}},
+    {"shared-mesh", {create_program_workload, 2, {"random", "consecutive", "zipf"}}},
     {"join-storm", {create_program_workload, 4}},
     {"drain", {create_drain_workload, 3}},
     {"crash", {create_program_workload, 3}},

@@ -18,6 +18,9 @@ const std::map<std::string, HotVariant> kHotVariants = {{"accumulate", HotVarian
                                                         {"update", HotVariant::kUpdate},
                                                         {"write", HotVariant::kWrite}};
 
+const std::map<std::string, MeshOrder> kMeshOrders = {
+    {"random", MeshOrder::kRandom}, {"consecutive", MeshOrder::kConsecutive}, {"zipf", MeshOrder::kZipf}};
+
 MeshSpec size_mesh(const Options& options, const ClusterResources& resources) {
   const double mib = options.data_mib.value_or(std::min(kFullMeshMib, resources.memory_bytes_per_site / 3 / kMebibyte));
   return {kMeshChunkCount, static_cast<uint32_t>(std::ceil(mib * kMebibyte / kMeshChunkCount / sizeof(uint64_t)))};
@@ -49,7 +52,8 @@ SizedProgram size_program(const Options& options, const Schedule& schedule, cons
 
   SizedProgram program{.spec = {.seed = options.seed}};
   auto& [spec, mesh, sizes] = program;
-  if (is_storm || options.workload == "sealed-input") {
+  const bool is_scan = options.workload == "sealed-input" || options.workload == "shared-mesh";
+  if (is_storm || is_scan) {
     mesh = size_mesh(options, resources);
     sizes["mesh_bytes"] = sizeof(uint64_t) * mesh.chunk_count * mesh.chunk_word_count;
   }
@@ -65,8 +69,10 @@ SizedProgram size_program(const Options& options, const Schedule& schedule, cons
     }
     sizes["tree_task_count"] = spec.fork_join->task_count;
   }
-  if (options.workload == "sealed-input") {
-    spec.mesh_scan = {options.seed, choose_task_count(kMinItemTaskS), choose_padding_steps(0), mesh};
+  if (is_scan) {
+    spec.mesh_scan = {options.seed, choose_task_count(kMinItemTaskS), choose_padding_steps(0), mesh,
+                      options.workload == "shared-mesh" ? kMeshOrders.at(options.variant) : MeshOrder::kAll};
+    sizes["mesh_chunk_count"] = mesh.chunk_count;
     sizes["scan_task_count"] = spec.mesh_scan->task_count;
   } else if (options.workload == "hot-items") {
     const uint32_t writer_count = options.site_count * options.worker_count;

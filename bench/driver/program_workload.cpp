@@ -41,6 +41,12 @@ void ProgramWorkload::add_figures(Json& report) const {
   if (sizes_.contains("update_count")) {
     report["updates_per_s"] = report["correct"] ? sizes_["update_count"].get<double>() / makespan_s : NAN;
   }
+  if (context_.options.workload == "shared-mesh") {
+    // Each site also copies the module, and one the specification.
+    report["received_mesh_count"] =
+        (report["counters"].value("copied_item_count", 0.0) - context_.options.site_count - 1) /
+        sizes_["mesh_chunk_count"].get<double>();
+  }
   if (context_.options.workload == "sealed-input") {
     report["distribution_s"] = report["ramp_up_s"].get<double>() - submission_s_;
     report["one_transfer_s"] = sizes_["mesh_bytes"].get<double>() * 8 / (context_.options.link_mbit * 1e6);

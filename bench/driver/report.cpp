@@ -72,13 +72,13 @@ class ReportBuilder {
     add_drain();
     add_faults();
     add_disturbances(options_, result_, cluster_.processes, report_);
+    cluster_.counters.add_figures(report_);
     workload.add_figures(report_);
     report_["tasks_per_s"] = report_["task_count"].get<double>() / result_.makespan_s;
     report_["mean_task_ms"] = sequential_s_ * 1e3 / report_["task_count"].get<double>();
     cluster_.errors.insert(cluster_.errors.begin(), result_.errors.begin(), result_.errors.end());
     report_["errors"] = cluster_.errors;
     add_coarse_timeline();
-    cluster_.counters.add_figures(report_);
     add_timeline();
     report_["time_table"] = build_time_table({scale_, list_usage(result_.hosts), result_.events, workload.list_phases(),
                                               sequential_s_, options_.runs_forecasts_twice ? 2U : 1U, get_link_mbit()},

@@ -129,7 +129,7 @@ uint64_t compute_mesh_scan_answer(const MeshScanSpec& spec) {
   uint64_t answer = 0;
   for (uint64_t task = 0; task < spec.task_count; ++task) {
     uint64_t state = mix_words(spec.seed, task);
-    for (uint32_t chunk = 0; chunk < spec.mesh.chunk_count; ++chunk) {
+    for (auto [chunk, end_chunk] = spec.select_chunks(task, task + 1); chunk < end_chunk; ++chunk) {
       state += spec.mesh.generate_word(spec.seed, chunk, state);
     }
     answer += jump.advance_state(state);

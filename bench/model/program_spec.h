@@ -17,12 +17,28 @@ inline constexpr const char* kHotItemsKey = "hot-items";
 inline constexpr const char* kMeshScanKey = "mesh-scan";
 inline constexpr const char* kHeldStateKey = "held-state";
 
-/// Equal tasks, each of which reads every chunk of the mesh.
+/// Which chunks a task reads: all, or one.
+enum class MeshOrder : uint8_t { kAll, kRandom, kConsecutive, kZipf };
+
+/// Equal tasks that read the mesh.
 struct MeshScanSpec {
   uint64_t seed = 0;
   uint64_t task_count = 0;
   uint64_t padding_steps = 0;
   MeshSpec mesh;
+  MeshOrder order = MeshOrder::kAll;
+
+  /// Returns the range of chunks that the frame for the tasks from `begin` to `end` declares.
+  std::pair<uint32_t, uint32_t> select_chunks(uint64_t begin, uint64_t end) const {
+    if (order == MeshOrder::kAll || end - begin > 1) {
+      return {0, order == MeshOrder::kAll ? mesh.chunk_count : 0};
+    }
+    const uint64_t random = mix_words(~seed, begin);
+    const uint32_t chunk = order == MeshOrder::kConsecutive ? mesh.locate_chunk(begin, task_count)
+                           : order == MeshOrder::kZipf      ? draw_zipf_rank<64>(random) % mesh.chunk_count
+                                                            : random % mesh.chunk_count;
+    return {chunk, chunk + 1};
+  }
 };
 
 /// State that stays on a few sites until the named item kReleaseItemName exists. The answer is the number of items and

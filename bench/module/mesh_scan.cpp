@@ -1,4 +1,5 @@
-// Every task but the sums declares the whole mesh, so a site's first commits show when the mesh has arrived there.
+// A tree of tasks that read the mesh. With MeshOrder::kAll, every task but the sums declares all of it, so a site's
+// first commits show when the mesh has arrived there.
 #include "module/parts.h"
 
 namespace neap::bench {
@@ -30,14 +31,15 @@ void spawn_scans(Context& context, Answer answer, const MeshScanSpec& spec, uint
     chunks[chunk] = context.get_input<uint64_t>(MeshSpec::get_input_key(chunk));
   }
   split_range(context, answer, begin, end, fan_out, [&](Answer term, uint64_t part_begin, uint64_t part_end) {
-    context.spawn<scan_mesh>(term, spec, part_begin, part_end, chunks);
+    const auto [first_chunk, end_chunk] = spec.select_chunks(part_begin, part_end);
+    context.spawn<scan_mesh>(term, spec, part_begin, part_end, std::span(chunks).first(end_chunk).subspan(first_chunk));
   });
 }
 
 }  // namespace
 
 void start_mesh_scan(Context& context, Answer answer, const MeshScanSpec& spec) {
-  spawn_scans(context, answer, spec, 0, spec.task_count, kRootFanOut);
+  spawn_scans(context, answer, spec, 0, spec.task_count, spec.order == MeshOrder::kAll ? kRootFanOut : kScanFanOut);
 }
 
 }  // namespace neap::bench

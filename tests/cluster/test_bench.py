@@ -160,6 +160,12 @@ def test_sealed_input():
     assert report["one_transfer_s"] == pytest.approx((2 << 20) * 8 / 1e9)
 
 
+@pytest.mark.parametrize("order", ["random", "consecutive", "zipf"])
+def test_shared_mesh(order):
+    report = run_bench("shared-mesh", f"--variant={order}", "--sites=3", "--tasks=600", "--task-ms=1", "--data-mib=16")
+    assert 0.5 < report["received_mesh_count"] <= 3
+
+
 def test_item_latency_includes_the_round_trip():
     report = run_bench("items", "--sites=3", "--tasks=48", "--data-mib=1", "--link-rtt-ms=4")
     assert min(report["get_latency_ms"]["min"], report["put_latency_ms"]["min"]) >= 4
