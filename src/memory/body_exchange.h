@@ -70,6 +70,11 @@ class BodyExchange {
                                                Callback on_complete, Callback on_damaged);
   /// Returns whether the body is on this site, or on its way.
   bool has_body(const Uid& version) const { return entries_.contains(version); }
+  /// Returns null unless the whole body is on this site.
+  const Buffer* find_body(const Uid& version) const {
+    const auto entry = entries_.find(version);
+    return entry != entries_.end() && entry->second.body.is_complete() ? &entry->second.body.get_buffer() : nullptr;
+  }
 
  private:
   struct Entry {

@@ -18,6 +18,8 @@ NEAP_PARAMETER(Duration, steady_progress_interval, 3s, 1s, 12s);
 /// The run time to fetch for in parallel: a miss that revokes other holders takes some ten round trips. Fetching frames
 /// cannot be stolen.
 NEAP_PARAMETER(Duration, fetch_horizon, 120ms, 1ms, 500ms);
+/// A frame goes to the home of a shared item if fetching it would take over this share of its readers' run time.
+NEAP_PARAMETER(double, max_shared_fetch_share, 0.125, 0.001, 1000);
 /// Bounds the frames that fetch their items at once, for very short tasks.
 NEAP_PARAMETER(size_t, max_fetch_count_per_worker, 512, 2, 2048);
 /// Bounds the memory of results whose frames wait for a failover.

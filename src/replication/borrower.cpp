@@ -64,6 +64,12 @@ bool Borrower::may_keep_loans(const ProcessId& lender) const {
   return keeps_loans_ && remote != nullptr && remote->state == SiteState::kActive && is_suitable(lender);
 }
 
+bool Borrower::is_offer_valid(const ProcessId& lender, const LoanOffer& offer) const {
+  const auto queried = queried_indexes_.find(lender);
+  return offer.epoch == context_.get_config().epoch &&
+         (queried == queried_indexes_.end() || offer.first_index >= queried->second);
+}
+
 bool Borrower::accepts_offers(const ProcessId& lender) const {
   const auto sender = senders_.find(lender);
   return context_.get_config().lenders.processes.contains(lender) && is_suitable(lender) &&
@@ -80,9 +86,7 @@ void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& seg
     return;
   }
   const std::optional<LoanOffer>& offer = segment.loan_offer;
-  const auto queried = queried_indexes_.find(sender);
-  const bool is_valid = offer && offer->epoch == config.epoch &&
-                        (queried == queried_indexes_.end() || offer->first_index >= queried->second);
+  const bool is_valid = offer && is_offer_valid(sender, *offer);
   const bool is_accepted = is_valid && accepts_offers(sender);
   const size_t min_body_bytes = offer ? offer->min_body_bytes : platform_.limits->min_body_bytes;
   uint64_t next_index = offer ? offer->first_index : 0;
@@ -106,6 +110,29 @@ void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& seg
   if (byte_count > 0) {
     count_bytes(sender, byte_count);
   }
+}
+
+void Borrower::request_loan(ShardId holder, const Uid& version, const Buffer& body) {
+  const auto& shards = context_.get_view().shards;
+  const auto config = shards.find(holder);
+  if (context_.get_config().kind != ShardKind::kRecomputable || config == shards.end() || is_offered(body) ||
+      !may_keep_loans(config->second.primary)) {
+    return;
+  }
+  const ProcessId lender = config->second.primary;
+  count_bytes(lender, body.size());
+  context_.send_payload(lender.site, context_.get_id(), Priority::kControl, LoanRequest{version});
+}
+
+void Borrower::handle_requested_loan(const ProcessId& sender, const LoanOffer& offer, const Buffer& body) {
+  if (keeps_loans_ && is_offer_valid(sender, offer) && accepts_offers(sender)) {
+    offers_[make_address(body)] = {.loan = {sender, offer.first_index}, .body = body, .is_requested = true};
+    platform_.reach_fault_point("replication.requested_loan_accepted");
+  }
+}
+
+void Borrower::discard_offers() {
+  absl::erase_if(offers_, [](const auto& entry) { return !entry.second.is_requested; });
 }
 
 void Borrower::count_bytes(const ProcessId& sender, uint64_t byte_count) {

@@ -14,6 +14,9 @@
 //      A leaving site still lends while it runs a shard, so that its items are used before they reach the backup.
 //   6. A lender with no loans is removed from the view, again after a saved batch.
 //
+// A read copy arrives outside the channels, and is saved only if a logged task reads it. For such a body, a LoanRequest
+// takes the place of the LoanNotice, and a RequestedLoan that of step 2. That offer lasts until the second query.
+//
 // An active backup needs each body at once, so its shard borrows only those that would delay a batch, and takes step 5
 // right away. A body that the backup's own site has sent is *returned*: the batch names the loan, and the backup takes
 // the value from its LoanTable. It is an ordinary record from then on, so that site need not be listed.
@@ -39,6 +42,10 @@ class Borrower {
 
   /// To be called before the packets of `segment` are delivered.
   void handle_segment(const ProcessId& sender, const ChannelSegment& segment);
+  /// See Shard::request_loan().
+  void request_loan(ShardId holder, const Uid& version, const Buffer& body);
+  /// `body` is this site's copy of the one that a RequestedLoan names.
+  void handle_requested_loan(const ProcessId& sender, const LoanOffer& offer, const Buffer& body);
   /// Notes that large bodies of `byte_count` bytes have arrived from `sender`, or are about to.
   void count_bytes(const ProcessId& sender, uint64_t byte_count);
   void handle_query(const ProcessId& sender, const LoanQuery& query);
@@ -57,7 +64,7 @@ class Borrower {
   /// Returns the offers that the next batch may return to the backup.
   LoansByAddress list_returnable_loans() const;
   /// To be called when all received packets have been delivered and their effects collected.
-  void discard_offers() { offers_.clear(); }
+  void discard_offers();
 
  private:
   using Address = std::pair<const std::byte*, size_t>;
@@ -75,6 +82,7 @@ class Borrower {
     LoanId loan;
     Buffer body;  ///< Keeps the address from being reused.
     bool is_returnable = false;
+    bool is_requested = false;
   };
 
   static Address make_address(const Buffer& body) { return {body.data(), body.size()}; }
@@ -82,6 +90,7 @@ class Borrower {
   bool is_suitable(const ProcessId& lender) const;
   /// Returns whether `lender` is suitable and active.
   bool may_keep_loans(const ProcessId& lender) const;
+  bool is_offer_valid(const ProcessId& lender, const LoanOffer& offer) const;
   bool accepts_offers(const ProcessId& lender) const;
   bool is_idle(const Sender& sender) const;
   void retire_lender(const ProcessId& lender);

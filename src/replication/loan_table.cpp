@@ -65,6 +65,15 @@ std::optional<LoanOffer> LoanTable::lend_bodies(ShardId borrower, std::span<cons
   return next_index_ > offer.first_index ? std::optional(offer) : std::nullopt;
 }
 
+void LoanTable::lend_requested_body(const ProcessId& requester, ShardId borrower, const Uid& version,
+                                    const Buffer& body) {
+  const ShardConfig* config = find_borrower(borrower);
+  if (config != nullptr && config->primary == requester) {
+    site_.send_payload(requester.site, borrower, Priority::kBulk, RequestedLoan{version, {config->epoch, next_index_}});
+    add_loan(accounts_[borrower], {site_.membership.get_local_process(), next_index_++}, body);
+  }
+}
+
 void LoanTable::add_loan(Account& account, const LoanId& loan, Buffer body) {
   byte_count_ += body.size();
   account.bytes_since_query += body.size();

@@ -20,6 +20,8 @@ class LoanTable {
   /// Retains the large attachments of `packets`, if this process is listed, has announced one of them or may be the
   /// active backup of `borrower`.
   std::optional<LoanOffer> lend_bodies(ShardId borrower, std::span<const Message> packets);
+  /// Answers a LoanRequest from `requester`. `body` has `version`.
+  void lend_requested_body(const ProcessId& requester, ShardId borrower, const Uid& version, const Buffer& body);
   void handle_report(const LoanReport& report);
   /// Returns null if the loan is not here.
   const Buffer* find_body(ShardId borrower, const LoanId& loan) const;

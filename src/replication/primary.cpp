@@ -10,6 +10,7 @@ namespace neap::replication {
 Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory& factory)
     : context_(context),
       store_(store),
+      factory_(factory),
       followers_(context, store),
       stagings_(context.get_platform(), followers_),
       outbox_(context, store, state_machine_, context.get_platform().loop.generate_random()),
@@ -291,6 +292,11 @@ void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
                  [&](const PushReceipt& receipt) { outbox_.handle_receipt(receipt); },
                  [&](const ChannelReceipt& receipt) { outbox_.handle_receipt(receipt); },
                  [&](const LoanNotice& notice) { borrower_.count_bytes(sender, notice.byte_count); },
+                 [&](const RequestedLoan& loan) {
+                   if (const Buffer* body = factory_.find_body(loan.version)) {
+                     borrower_.handle_requested_loan(sender, loan.offer, *body);
+                   }
+                 },
                  [&](const LoanQuery& query) { borrower_.handle_query(sender, query); },
                  [](const auto&) {},
              },

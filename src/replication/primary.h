@@ -45,6 +45,9 @@ class Primary final : public Shard, public BodyHandover {
   bool is_borrowed(const std::string& key, const Buffer& body) const override {
     return borrower_.is_offered(body) || store_.find_loan(key) != nullptr;
   }
+  void request_loan(ShardId holder, const Uid& version, const Buffer& body) override {
+    borrower_.request_loan(holder, version, body);
+  }
   Buffer place_part(const ValuePart& part) override { return store_.place_part(part); }
   bool report_damage(std::string_view description) override {
     context_.report_damage(description);
@@ -101,6 +104,7 @@ class Primary final : public Shard, public BodyHandover {
 
   ShardContext& context_;
   ReplicaStore& store_;
+  const StateMachineFactory& factory_;
   Followers followers_;
   StagingTable stagings_;
   Borrower borrower_{context_, store_, stagings_, *this};

@@ -134,6 +134,17 @@ struct LoanNotice {
   uint64_t byte_count = 0;
 };
 
+/// Asks for a loan of a body that the borrower's site has obtained outside the channels.
+struct LoanRequest {
+  Uid version;
+};
+
+/// Answers a LoanRequest if the body is lent. `offer` has its index.
+struct RequestedLoan {
+  Uid version;
+  LoanOffer offer;
+};
+
 /// Covers the sender's loans below `end_index`, and all loans of its earlier processes.
 struct LoanQuery {
   uint64_t end_index = 0;
@@ -220,7 +231,7 @@ struct PrefetchReply {
 
 using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport,
                              ValueRequest, ValueReply, PrefetchRequest, PrefetchReply, LoanQuery, LoanReport,
-                             LoanNotice, PacketPreview, PushedBody, PushReceipt>;
+                             LoanNotice, PacketPreview, PushedBody, PushReceipt, LoanRequest, RequestedLoan>;
 
 struct Envelope {
   /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.

@@ -171,6 +171,10 @@ class ReplicaManager::Implementation {
       defer_message(std::move(message));
     } else if (const auto* report = std::get_if<replication::LoanReport>(&message.envelope.payload)) {
       loan_table_.handle_report(*report);
+    } else if (const auto* loan = std::get_if<replication::LoanRequest>(&message.envelope.payload)) {
+      if (const Buffer* body = factory_.find_body(loan->version)) {
+        loan_table_.lend_requested_body(message.sender, message.envelope.shard, loan->version, *body);
+      }
     } else if (const auto* request = std::get_if<replication::ValueRequest>(&message.envelope.payload)) {
       const ShardId shard = message.envelope.shard;
       site_.send_payload(

@@ -102,6 +102,9 @@ class Shard {
   virtual void scan_records(std::string_view /*prefix*/, const Storage::Visitor& /*visitor*/) const {}
   /// Returns whether the backup lacks `body`, which is or will be the value under `key`, since a lender holds it.
   virtual bool is_borrowed(const std::string& /*key*/, const Buffer& /*body*/) const { return false; }
+  /// Asks the primary of `holder` to retain its `body`, which StateMachineFactory::find_body() has under `version` on
+  /// both sites. A batch in about the next second can then save it without sending it. This is only an optimization.
+  virtual void request_loan(ShardId /*holder*/, const Uid& /*version*/, const Buffer& /*body*/) {}
   /// Returns `part.data` in the storage in which this site's replica keeps the parts of the value.
   virtual Buffer place_part(const ValuePart& part) { return part.data; }
   /// Reports a checksum mismatch in the value that `description` names. If it returns true, no further batch is cut,
@@ -174,6 +177,8 @@ class StateMachineFactory {
   virtual std::unique_ptr<StateMachine> restore_state_machine(Shard& shard, const RecordMap& records) = 0;
   /// Returns whether the record under `key` may be restored with an empty value: see StateMachine::supply_value().
   virtual bool is_value_deferrable(std::string_view /*key*/) const { return false; }
+  /// Returns the body with `version` if this site has it, for Shard::request_loan(), and otherwise null.
+  virtual const Buffer* find_body(const Uid& /*version*/) const { return nullptr; }
   /// Returns the machine that follows the present records of `shard`, or null. If the follower becomes the primary, the
   /// machine still exists during restore_state_machine().
   virtual std::unique_ptr<FollowerMachine> create_follower_machine(FollowedShard& shard);

@@ -145,6 +145,7 @@ class SiteEngine final : public Engine {
   }
 
   bool is_value_deferrable(std::string_view key) const override { return is_lineage_body_key(key); }
+  const Buffer* find_body(const Uid& version) const override { return memory_.body_exchange.find_body(version); }
 
   RequestId submit_request(catalog::Request request, ReplyHandler on_reply) override {
     return gateway_.submit_request(std::move(request), std::move(on_reply));

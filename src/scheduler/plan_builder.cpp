@@ -72,8 +72,11 @@ void PlanBuilder::add_anchors() {
 void PlanBuilder::add_edges() {
   const auto get_id = [](const AnchorLoad* load) { return load->id; };
   for (uint32_t anchor = 0; anchor < loads_.size(); ++anchor) {
+    std::vector<ItemId> neighbours = loads_[anchor]->joined_neighbours;
     for (const uint64_t index : loads_[anchor]->neighbour_indexes) {
-      const ItemId id = get_sibling(loads_[anchor]->id, index);
+      neighbours.push_back(get_sibling(loads_[anchor]->id, index));
+    }
+    for (const ItemId& id : neighbours) {
       if (const auto found = std::ranges::lower_bound(loads_, id, {}, get_id);
           found != loads_.end() && (*found)->id == id && *found != loads_[anchor]) {
         placement::add_edge(snapshot_, anchor, found - loads_.begin(), loads_[anchor]->token_bytes);

@@ -30,6 +30,14 @@ void AnchorLoads::add_sum(CollectionKey key, const Sum& sum, int64_t sign) {
   }
 }
 
+void AnchorLoads::join_collections(CollectionKey first, CollectionKey second) {
+  const auto [key, old_key] = std::minmax(first, second);
+  joined_keys_[old_key] = key;
+  for (auto& [collection, joined_key] : joined_keys_) {
+    joined_key = joined_key == old_key ? key : joined_key;
+  }
+}
+
 void AnchorLoads::compare_run_times(ShardId source_shard, double source_speed, Duration source_time,
                                     Duration local_time) {
   ComparedTimes& times = compared_times_[source_shard];

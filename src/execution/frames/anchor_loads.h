@@ -17,8 +17,8 @@ inline Duration scale_time(Duration time, double factor) { return std::chrono::c
 
 const placement::Parameters& get_placement_parameters(const Platform& platform);
 
-/// The low word of the id of a collection whose anchors send tokens to each other. All other anchors of an attempt in
-/// one site are planned together, under kIndependentAnchors.
+/// The low word of the id of a collection whose anchors send tokens to each other, or the least such word of several
+/// *joined* collections. All other anchors of an attempt in one site are planned together, under kIndependentAnchors.
 using CollectionKey = uint64_t;
 inline constexpr CollectionKey kIndependentAnchors = 0;
 
@@ -47,6 +47,7 @@ struct AnchorLoad {
   std::optional<ReadItem> read_item = {};
   uint32_t token_bytes = 0;  ///< The mean for each neighbour.
   std::vector<uint64_t> neighbour_indexes = {};
+  std::vector<ItemId> joined_neighbours = {};  ///< Those in other collections.
 };
 
 /// How the run times of the anchors from one shard have changed by their move.
@@ -72,6 +73,14 @@ class AnchorLoads {
   const Sum& get_total() const { return total_; }
   const absl::btree_map<CollectionKey, Sum>& get_collections() const { return collections_; }
 
+  /// Returns the key under which `anchor` is planned if it is coupled.
+  CollectionKey find_key(const ItemId& anchor) const {
+    const auto joined = joined_keys_.find(anchor.low);
+    return joined == joined_keys_.end() ? anchor.low : joined->second;
+  }
+  /// Gives the collections with the two keys the lesser one. The caller moves their sums.
+  void join_collections(CollectionKey first, CollectionKey second);
+
   double get_speed() const { return speed_; }
   void set_speed(double speed) { speed_ = speed; }
   void compare_run_times(ShardId source_shard, double source_speed, Duration source_time, Duration local_time);
@@ -87,6 +96,7 @@ class AnchorLoads {
 
   Sum total_;
   absl::btree_map<CollectionKey, Sum> collections_;
+  absl::btree_map<uint64_t, CollectionKey> joined_keys_;  ///< By the low word of a collection's id.
   double speed_ = 1;
   absl::btree_map<ShardId, ComparedTimes> compared_times_;
 };

@@ -19,10 +19,15 @@ constexpr uint32_t kColdRunCount = 8;
 constexpr uint32_t kComparedRunCount = 16;
 /// An anchor with more frames consumes a backlog, which its producers must not lengthen.
 constexpr uint32_t kMaxStepFrameCount = 4;
-
-bool is_sibling(const ItemId& anchor, const ItemId& other) { return other.low == anchor.low && other != anchor; }
+constexpr size_t kMinJoiningReceiverCount = 3;
+constexpr size_t kMaxUnjoinedPairCount = 4096;
 
 }  // namespace
+
+bool AnchorPlacement::is_sibling(const ItemId& anchor, const ItemId& other) const {
+  const AnchorLoads& loads = anchors_.get_loads();
+  return other.low == anchor.low ? other != anchor : loads.find_key(other) == loads.find_key(anchor);
+}
 
 size_t AnchorPlacement::get_body_size(const ItemId& anchor) const {
   const Item* item = items_.find_item(anchor);
@@ -38,6 +43,7 @@ void AnchorPlacement::record_run(const ItemId& id, const AnchorRun& run, bool is
   if (anchor == nullptr) {
     return;
   }
+  record_foreign_tokens(id, *anchor, run.keyed_tokens);
   record_peers(id, run.keyed_tokens);
   record_tokens(id, *anchor, run.keyed_tokens);
   const Duration run_time = run.sample.steady_time_ns > 0 ? Duration(run.sample.steady_time_ns) : run.run_time;
@@ -87,11 +93,45 @@ void AnchorPlacement::record_peers(const ItemId& id, std::span<const KeyedTokenS
   const size_t peer_count = peer_frame_counts_.size();
   for (const KeyedTokenSize& token : tokens) {
     if (is_sibling(id, token.anchor) && !items_.is_owned(token.anchor)) {
-      peer_frame_counts_[{id.low, items_.get_probable_owner(token.anchor)}] = frame_count_;
+      peer_frame_counts_[{get_loads().find_key(id), items_.get_probable_owner(token.anchor)}] = frame_count_;
     }
   }
   if (peer_frame_counts_.size() > peer_count) {
     absl::erase_if(peer_frame_counts_, [this](const auto& peer) { return !is_recent(peer.second); });
+  }
+}
+
+void AnchorPlacement::record_foreign_tokens(const ItemId& id, AnchorTable::Anchor& anchor,
+                                            std::span<const KeyedTokenSize> tokens) {
+  size_t max_byte_count = 0;
+  for (const KeyedTokenSize& token : tokens) {
+    max_byte_count = std::max<size_t>(max_byte_count, token.anchor != id ? token.byte_count : 0);
+  }
+  const std::vector<ItemId> old_receivers = std::exchange(anchor.foreign_receivers, {});
+  for (const KeyedTokenSize& token : tokens) {
+    if (token.anchor.low != id.low && token.anchor.kind == ItemKind::kElement &&
+        token.byte_count * kMinorTokenRatio >= max_byte_count &&
+        std::ranges::count(anchor.foreign_receivers, token.anchor) == 0) {
+      anchor.foreign_receivers.push_back(token.anchor);
+    }
+    if (anchor.foreign_receivers.size() > kMaxStencilReceiverCount) {
+      return anchor.foreign_receivers.clear();
+    }
+  }
+  for (const ItemId& receiver : anchor.foreign_receivers) {
+    if (is_sibling(id, receiver) || std::ranges::count(old_receivers, receiver) == 0) {
+      continue;
+    }
+    if (repeated_receivers_.size() >= kMaxUnjoinedPairCount) {
+      repeated_receivers_.clear();
+    }
+    const std::pair keys(get_loads().find_key(id), get_loads().find_key(receiver));
+    std::set<ItemId>& receivers = repeated_receivers_[keys];
+    if (receivers.insert(receiver); receivers.size() >= kMinJoiningReceiverCount) {
+      repeated_receivers_.erase(keys);
+      anchors_.join_collections(id, keys.second);
+      platform_.reach_fault_point("anchor.collections_joined");
+    }
   }
 }
 
@@ -109,16 +149,17 @@ void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& ancho
     if (is_sibling(id, token.anchor) && token.byte_count * kMinorTokenRatio >= max_byte_count &&
         indexes.size() <= kMaxStencilReceiverCount) {
       byte_count += token.byte_count;
-      if (std::ranges::count(indexes, token.anchor.index) == 0) {
+      if (token.anchor.low == id.low && std::ranges::count(indexes, token.anchor.index) == 0) {
         indexes.push_back(token.anchor.index);
-        anchor.is_interior = anchor.is_interior && anchors_.find_anchor(token.anchor) != nullptr;
       }
+      anchor.is_interior = anchor.is_interior && anchors_.find_anchor(token.anchor) != nullptr;
     }
   }
-  if (indexes.empty()) {
+  const size_t neighbour_count = indexes.size() + list_joined_neighbours(id, anchor).size();
+  if (neighbour_count == 0) {
     return;
   }
-  anchor.attachment.token_bytes = byte_count / indexes.size();
+  anchor.attachment.token_bytes = byte_count / neighbour_count;
   // Anchors that fire once have no rounds in which to wait for each other.
   if (anchor.profile.is_coupled) {
     last_coupled_key_ = id.low;
@@ -133,6 +174,13 @@ void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& ancho
   }
 }
 
+std::vector<ItemId> AnchorPlacement::list_joined_neighbours(const ItemId& id, const AnchorTable::Anchor& anchor) const {
+  std::vector<ItemId> neighbours;
+  std::ranges::copy_if(anchor.foreign_receivers, std::back_inserter(neighbours),
+                       [&](const ItemId& receiver) { return is_sibling(id, receiver); });
+  return neighbours;
+}
+
 void AnchorPlacement::record_received_token(Frame& frame, const KeyedSlotToken& token) {
   if (token.neighbour_shard != kNoShard && token.slot.value.size() >= frame.neighbour_token_bytes) {
     frame.neighbour_shard = token.neighbour_shard;
@@ -145,7 +193,7 @@ void AnchorPlacement::place_frame(Frame& frame) {
   if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor);
       entry != nullptr && entry->attachment.run_time_ns == 0 && anchors_.count_first_firings(anchor) == 1) {
     entry->profile.is_coupled |= frame.neighbour_shard != kNoShard || anchor.low == last_coupled_key_ ||
-                                 get_loads().get_collections().contains(anchor.low);
+                                 get_loads().get_collections().contains(get_loads().find_key(anchor));
     const Duration time = convert_to_duration(parameters_.default_work_s / get_loads().get_speed());
     anchors_.set_load(anchor, {1, get_body_size(anchor) == 0 ? 1 : 0, time, time});
   }
@@ -168,7 +216,7 @@ std::vector<AnchorLoad> AnchorPlacement::list_loads(CollectionKey key, size_t ma
       loads.push_back({id, static_cast<float>(work_s), attachment.weight, anchor->profile.progress_step,
                        anchor->profile.thread_count, static_cast<uint32_t>(get_body_size(id)),
                        anchor->profile.read_item, static_cast<uint32_t>(attachment.token_bytes),
-                       attachment.neighbour_indexes});
+                       attachment.neighbour_indexes, list_joined_neighbours(id, *anchor)});
     }
   }
   return loads;
@@ -194,6 +242,9 @@ MovedAnchor AnchorPlacement::export_anchor(const ItemId& id, AnchorTable::Anchor
   for (const uint64_t index : moved.attachment.neighbour_indexes) {
     moved.neighbour_shards.push_back(items_.get_probable_owner(get_sibling(id, index)));
   }
+  if (const CollectionKey key = get_loads().find_key(id); key != id.low) {
+    *moved.joined_key = key;
+  }
   AnchorProfile& profile = moved.profile->emplace(anchor.profile);
   if (anchor.sample_count > 0) {
     profile.source_shard = shard_.get_id();
@@ -209,6 +260,9 @@ void AnchorPlacement::import_anchor(const ItemId& anchor, MovedAnchor moved) {
     if (items_.get_probable_owner(neighbour) == items_.find_directory(neighbour)) {
       items_.set_hint(neighbour, moved.neighbour_shards[position]);
     }
+  }
+  if (const std::optional<CollectionKey> key = *moved.joined_key) {
+    anchors_.join_collections(anchor, *key);
   }
   anchors_.put_attachment(anchor, std::move(moved.attachment));
   if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor); entry != nullptr && *moved.profile) {

@@ -4,9 +4,13 @@
 // since. So an anchor with no body moves to the shard that sent the largest token of its first frame.
 // Only tokens from a resident anchor count, one that has
 // fired before: a chain of anchors that each fire once would otherwise cross the network twice for every frame.
+//
+// Two collections are joined, and so planned as one, once anchors of one have sent large tokens to the same anchors of
+// the other in consecutive frames. It takes several receivers, so that a common coordinator joins nothing.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "execution/frames/anchor_table.h"
 #include "execution/frames/congestion_meter.h"
@@ -20,6 +24,7 @@ struct MovedAnchor {
   /// For each neighbour index, so that the first tokens from the new owner need not pass through the directory.
   std::vector<ShardId> neighbour_shards;
   AppendedField<std::optional<AnchorProfile>> profile = {};
+  AppendedField<std::optional<CollectionKey>> joined_key = {};
 };
 
 /// The frames on one anchor that one task has run.
@@ -63,6 +68,10 @@ class AnchorPlacement {
   void import_anchor(const ItemId& anchor, MovedAnchor moved);
 
  private:
+  /// Returns whether `other` is another anchor of the same collection, or of one that is joined with it.
+  bool is_sibling(const ItemId& anchor, const ItemId& other) const;
+  std::vector<ItemId> list_joined_neighbours(const ItemId& id, const AnchorTable::Anchor& anchor) const;
+  void record_foreign_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedTokenSize> tokens);
   void record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedTokenSize> tokens);
   void record_peers(const ItemId& id, std::span<const KeyedTokenSize> tokens);
   void record_run_time(AnchorTable::Anchor& anchor, Duration run_time);
@@ -77,6 +86,8 @@ class AnchorPlacement {
   std::vector<Move> moves_;
   /// For each collection and peer, the value of `frame_count_` at the last token for it.
   absl::btree_map<std::pair<CollectionKey, ShardId>, uint64_t> peer_frame_counts_;
+  /// By the keys of two collections that are not joined: the anchors of the second that the first has fed repeatedly.
+  std::map<std::pair<CollectionKey, CollectionKey>, std::set<ItemId>> repeated_receivers_;
   uint64_t frame_count_ = 0;
   CollectionKey last_coupled_key_ = kIndependentAnchors;
 };

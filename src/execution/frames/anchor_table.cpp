@@ -111,7 +111,7 @@ AnchorLoads::Sum AnchorTable::get_measured_load(const Anchor* anchor) {
 }
 
 void AnchorTable::replace_load(const ItemId& id, const Anchor* anchor, LiveAnchor& live, const AnchorLoads::Sum& sum) {
-  const CollectionKey key = anchor != nullptr && anchor->profile.is_coupled ? id.low : kIndependentAnchors;
+  const CollectionKey key = anchor != nullptr && anchor->profile.is_coupled ? loads_.find_key(id) : kIndependentAnchors;
   loads_.add_sum(key, sum, 1);
   loads_.add_sum(std::exchange(live.key, key), live.sum, -1);
   live.sum = sum;
@@ -134,6 +134,20 @@ void AnchorTable::couple_collection(const ItemId& anchor) {
     if (Anchor* entry = find_anchor(live->first)) {
       entry->profile.is_coupled = true;
       replace_load(live->first, entry, live->second, live->second.sum);
+    }
+  }
+}
+
+void AnchorTable::join_collections(const ItemId& anchor, CollectionKey key) {
+  const CollectionKey other_key = loads_.find_key({.low = key});
+  if (other_key == loads_.find_key(anchor)) {
+    return;
+  }
+  loads_.join_collections(loads_.find_key(anchor), other_key);
+  for (auto& [id, live] : live_anchors_) {
+    if (Anchor* entry = loads_.find_key(id) == loads_.find_key(anchor) ? find_anchor(id) : nullptr) {
+      entry->profile.is_coupled = true;
+      replace_load(id, entry, live, live.sum);
     }
   }
 }

@@ -53,6 +53,8 @@ class AnchorTable {
     AnchorAttachment attachment;
     AnchorProfile profile;
     absl::btree_set<FrameId> waiting_frames;
+    /// As AnchorAttachment::neighbour_indexes, for other collections. They count only once those are joined.
+    std::vector<ItemId> foreign_receivers;
     uint32_t local_run_count = 0;
     uint32_t sample_count = 0;  ///< Of the local runs in its mean run time.
     TimePoint last_run_time;
@@ -77,6 +79,8 @@ class AnchorTable {
   void update_load(const ItemId& anchor);
   /// Sets AnchorProfile::is_coupled in the live anchors of the collection of `anchor`.
   void couple_collection(const ItemId& anchor);
+  /// Has the collection of `anchor` and those with `key` planned as one from now on.
+  void join_collections(const ItemId& anchor, CollectionKey key);
   Anchor* find_anchor(const ItemId& anchor);
   bool is_interior(const ItemId& anchor) const;
   /// Returns the number of frames that have fired on `anchor`, up to 2.

@@ -103,6 +103,8 @@ void FrameRunner::record_run_time(const Run& run) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
   } else if (run.frame.header.kind == FrameKind::kKeyed) {
     graph_.get_placement().record_reads(run.frame.header.anchor, run.declared_items);
+  } else if (!run.is_fused) {
+    graph_.get_read_router().record_task(run.frame.header.spec, run.declared_items, frame_time);
   }
   fusion_.record_result(run.frame, result, run.has_requested_access, link_.get_platform().loop.get_time());
   if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&

@@ -61,7 +61,8 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
       frames_(link.get_shard(), key_prefix + 'f', records),
       anchors_(link.get_shard(), key_prefix + 'a', records),
       items_(services, link.get_shard(), *this, key_prefix + kItemKeyByte, records),
-      reclaimer_(platform_, items_, anchors_, ElementRanges(link.get_shard(), key_prefix + 'r', records)) {
+      reclaimer_(platform_, items_, anchors_, ElementRanges(link.get_shard(), key_prefix + 'r', records)),
+      read_router_(services.membership, link) {
   for (Frame* frame : frames_.list_frames()) {
     if (frame->header.kind == FrameKind::kKeyed) {
       anchors_.add_live_frame(frame->header.anchor);
@@ -483,6 +484,18 @@ bool FrameGraph::forward_update(Frame& frame) {
   return true;
 }
 
+bool FrameGraph::forward_reader(Frame& frame) {
+  const ShardId home = frame.header.kind == FrameKind::kContinuation && !frame.is_at_home
+                           ? read_router_.route_frame(frame.header.spec)
+                           : kNoShard;
+  if (home != kNoShard) {
+    frame.is_at_home = true;
+    send_frames(home, std::array{&frame});
+    platform_.reach_fault_point("read.routed");
+  }
+  return home != kNoShard;
+}
+
 void FrameGraph::convert_to_update(Frame& frame, const abi::Access& write) {
   ReadyFrame update{frame.header, std::move(frame.slots)};
   erase_frame(frame);
@@ -509,6 +522,9 @@ void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
       byte_count = 0;
     }
     byte_count += estimate_message_bytes(*frame);
+    if (frame->is_at_home && hash_shared_reads(frame->header.spec) != 0) {
+      frame->header.pool_interval = {.is_placed = true};  // A thief would otherwise send it back.
+    }
     FrameHeader& header = batch.emplace_back(ReadyFrame{frame->header, std::move(frame->slots)}).header;
     erase_frame(*frame);
     for (const abi::Access& access : header.spec.accesses) {

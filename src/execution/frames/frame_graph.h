@@ -9,6 +9,7 @@
 #include "execution/frames/element_reclaimer.h"
 #include "execution/frames/frame_table.h"
 #include "execution/frames/item_affinity.h"
+#include "execution/frames/read_router.h"
 #include "execution/frames/ready_queue.h"
 #include "execution/frames/token_batcher.h"
 #include "execution/frames/token_previews.h"
@@ -51,6 +52,8 @@ class FrameGraph : private ItemSpaceHost {
   void send_free(const Frame& frame, const ItemId& item);
   /// Sends an update on if its item has moved away, and returns whether it did.
   bool forward_update(Frame& frame);
+  /// Sends a frame that was taken from the ready queue to the home of its large read, and returns whether it did.
+  bool forward_reader(Frame& frame);
   /// Turns a continuation frame into an update that declares `write`, and sends it to the owner of that item.
   void convert_to_update(Frame& frame, const abi::Access& write);
   /// Takes from the ready queue the updates of up to half of the items that have any, for send_frames().
@@ -70,6 +73,7 @@ class FrameGraph : private ItemSpaceHost {
   }
 
   ItemSpace& get_items() { return items_; }
+  ReadRouter& get_read_router() { return read_router_; }
   DataflowLedger& get_ledger() { return ledger_; }
   ReadyQueue& get_ready_queue() { return ready_queue_; }
   TokenPreviews& get_previews() { return previews_; }
@@ -151,6 +155,7 @@ class FrameGraph : private ItemSpaceHost {
   TokenBatcher token_batcher_;
   std::map<ItemId, std::vector<Frame*>> held_frames_;
   ItemAffinity affinity_;
+  ReadRouter read_router_;
   std::map<ShardId, std::vector<Frame*>> homed_frames_;  ///< Empty outside the public functions.
   TokenPreviews previews_;
   int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.

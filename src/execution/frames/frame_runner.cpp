@@ -16,6 +16,7 @@ constexpr size_t kMinFetchCountPerWorker = 2;
 /// A fetched item crosses the link from its owner, and again to the backup.
 constexpr int kTransfersPerFetch = 2;
 constexpr Duration kNegligibleFetchTime = 4ms;
+constexpr size_t kMaxRoutedCountPerStep = 64;
 constexpr size_t kMaxDescribedRunCount = 3;
 
 }  // namespace
@@ -90,6 +91,7 @@ bool FrameRunner::submit_next_task() {
     return false;
   }
   ReadyQueue& ready_queue = graph_.get_ready_queue();
+  size_t routed_count = 0;
   for (bool has_expanded_bundle = false; runnable_runs_.empty();) {
     if (ready_queue.empty() || link_.has_failed() || (fetching_count_ > 0 && fetching_count_ >= get_fetch_limit())) {
       return false;
@@ -112,6 +114,14 @@ bool FrameRunner::submit_next_task() {
       on_frame_removed_();
       continue;
     }
+    if (graph_.forward_reader(frame)) {
+      on_frame_removed_();
+      if (++routed_count == kMaxRoutedCountPerStep) {
+        dispatcher_.request_dispatch();
+        return false;
+      }
+      continue;
+    }
     // A fused split would lack the awaited item, and return most of its subtree as frames and tokens.
     if (split_blocker_count_ > 0 && frame.slots.empty() && frame.header.spec.accesses.empty() &&
         fusion_.is_fusible(frame)) {
@@ -132,7 +142,7 @@ bool FrameRunner::submit_next_task() {
   // The executor may take no further task until this one ends, and the next of its kind is likely to wait too.
   const auto is_similar = [=](const Frame& frame) { return frame.header.spec.microthread == microthread; };
   if (Frame* next = should_prefetch ? ready_queue.take_newest_spawned_frame(is_similar) : nullptr) {
-    start_run(*next);
+    graph_.forward_reader(*next) ? on_frame_removed_() : start_run(*next);
   }
   return true;
 }
@@ -386,6 +396,7 @@ void FrameRunner::advance_run(Run& run, Status status) {
   } else if (run.stage == Stage::kAcquiring) {
     run.stage = Stage::kRunnable;
     run.runnable_time = link_.get_platform().loop.get_time();
+    request_loans(run.frame.header.spec);
     // A frame that waited for many items must not also wait for all the deeper ones that were fetched meanwhile.
     const Run* first = runnable_runs_.empty() ? &run : runnable_runs_.front();
     const bool is_overtaken = run.id < first->id && run.frame.depth < first->frame.depth;
@@ -396,6 +407,22 @@ void FrameRunner::advance_run(Run& run, Status status) {
     dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));
   } else {
     commit_run(run);
+  }
+}
+
+void FrameRunner::request_loans(const FrameSpec& spec) {
+  if (lineage_.get_derived_bytes() == 0 || std::ranges::none_of(spec.accesses, abi::is_write, &abi::Access::mode)) {
+    return;
+  }
+  for (const abi::Access& access : spec.accesses) {
+    const Item* item = access.mode == AccessMode::kRead && !is_shared_item(access.item)
+                           ? graph_.get_items().find_item(access.item)
+                           : nullptr;
+    if (item != nullptr && !item->state.is_owned && item->body_handle &&
+        item->body.size() >= link_.get_platform().limits->min_lineage_bytes &&
+        !lineage_.get_bodies().find_body(item->body)) {
+      link_.get_shard().request_loan(item->state.owner, item->state.value.version, item->body);
+    }
   }
 }
 

@@ -158,6 +158,8 @@ class FrameRunner {
   void move_suspended_runs();
   /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
   void discard_run(Run& run);
+  /// If the task of `spec` is likely to be logged, spares the backup the copies that it reads.
+  void request_loans(const FrameSpec& spec);
   void cancel_run(Run& run);
   std::vector<TaskId> list_run_ids() const;
 

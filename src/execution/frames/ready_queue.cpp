@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "execution/frames/read_router.h"
+
 namespace neap {
 namespace {
 
@@ -35,6 +37,17 @@ std::vector<Frame*> take_alternate_frames(std::deque<Frame*>& frames, size_t cou
   }
   std::erase(frames, nullptr);
   return share;
+}
+
+/// Makes the frames that were sent here for one shared item adjacent, so that a thief fetches few items for many.
+void group_by_shared_reads(std::deque<Frame*>& frames) {
+  const auto hash_reads = [](const Frame* frame) {
+    return frame->is_at_home ? hash_shared_reads(frame->header.spec) : 0;
+  };
+  if (!frames.empty() && (hash_reads(frames.front()) != 0 || hash_reads(frames.back()) != 0) &&
+      !std::ranges::is_sorted(frames, {}, hash_reads)) {
+    std::ranges::stable_sort(frames, {}, hash_reads);
+  }
 }
 
 }  // namespace
@@ -106,6 +119,7 @@ Duration ReadyQueue::get_leaf_time() const {
 }
 
 std::vector<Frame*> ReadyQueue::take_leaves(size_t max_count) {
+  group_by_shared_reads(spawned_);
   const auto end = spawned_.begin() + static_cast<ptrdiff_t>(std::min(max_count, spawned_.size()));
   std::vector<Frame*> leaves(spawned_.begin(), end);
   spawned_.erase(spawned_.begin(), end);
@@ -289,6 +303,7 @@ const Frame* ReadyQueue::get_oldest_continuation() const {
 
 std::vector<Frame*> ReadyQueue::take_continuation_share() {
   auto& frames = is_oldest_a_join() ? joins_ : spawned_;
+  group_by_shared_reads(frames);
   // In a recursion, the siblings at the bottom of the stack are as much work as all that is above them.
   const auto is_sibling = [&frames](const Frame* frame) { return frame->depth == frames.front()->depth; };
   const ptrdiff_t count = (std::ranges::find_if_not(frames, is_sibling) - frames.begin() + 1) / 2;

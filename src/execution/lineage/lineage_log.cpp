@@ -117,12 +117,16 @@ bool LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, st
   const uint64_t result_digest = compute_result_digest(result);
   Message record = encode_task_inputs(inputs, result);
   uint64_t new_bytes = record.header.size();
+  uint64_t borrowed_bytes = 0;
   for (const Buffer& input : record.attachments) {
-    new_bytes += is_derivable(input) || bodies_.find_body(input) ? 0 : input.size();
+    if (!is_derivable(input) && !bodies_.find_body(input)) {
+      new_bytes += input.size();
+      borrowed_bytes += shard_.is_borrowed({}, input) ? input.size() : 0;
+    }
   }
   if (result_digest == kNoDigest ||
       !(window_ ? count_record_bytes(record, *platform_.limits) <= kMaxRecordBytes
-                : reserve_input_budget(inputs, record, new_bytes, count_body_bytes(outputs)))) {
+                : reserve_input_budget(inputs, record, new_bytes - borrowed_bytes, count_body_bytes(outputs)))) {
     return false;
   }
 

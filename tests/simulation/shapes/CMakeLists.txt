@@ -1,0 +1,4 @@
+neap_add_test(shapes_simulation_test USES neap_simulation_support)
+target_include_directories(shapes_simulation_test PRIVATE ../dataflow)
+target_compile_definitions(shapes_simulation_test PRIVATE NEAP_MODULE_DIRECTORY="${PROJECT_BINARY_DIR}/modules")
+add_dependencies(shapes_simulation_test cholesky read_shapes)
