@@ -137,4 +137,4 @@ def test_a_mesh_with_no_time_to_run_stays_dry(mesh_directory):
     ],
 )
 def test_the_mesh_solver_names_an_invalid_setting(mesh_directory, arguments, message):
-    assert message in run_mesh_locally(mesh_directory, *arguments, expected_exit_code=1).stderr.decode()
+    assert message in run_mesh_locally(mesh_directory, *arguments, expected_exit_code=1).stderr
