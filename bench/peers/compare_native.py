@@ -123,7 +123,9 @@ class Comparison:
 
 
 def format_cell(values: list[float], decimal_count: int) -> str:
-    median, least, greatest = (f"{select(values):.{decimal_count}f}" for select in (statistics.median, min, max))
+    median, least, greatest = (
+        f"{value:.{decimal_count}f}" for value in (statistics.median(values), min(values), max(values))
+    )
     return f"{median} ({least} to {greatest})" if len(values) > 1 else median
 
 

@@ -72,6 +72,8 @@ class Shard {
   /// Sends on the FIFO, exactly-once channel to `receiver` (which may be this shard) once the current batch is saved.
   /// Messages to a lost shard are discarded.
   virtual void send_message(ShardId receiver, Message message) = 0;
+  /// Shows `messages` to StateMachine::handle_preview() of `receiver` at once, if the link has room. They may be lost.
+  virtual void send_previews(ShardId /*receiver*/, const std::vector<Message>& /*messages*/) {}
   /// Returns whether the unacknowledged messages for `receiver` exceed SiteLimits::max_channel_bytes. Sending still
   /// works, but producers should pause.
   virtual bool is_channel_full(ShardId /*receiver*/) const { return false; }
