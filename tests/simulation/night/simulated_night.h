@@ -32,18 +32,19 @@ struct MachineModel {
   int max_thread_count = 5;
 };
 
-/// The machines on which the full night was measured (journal/night-simulation.md). The simulated network packs
-/// nothing, so the link and the costs of bytes apply to the bytes before packing.
+/// The machines on which the full night was measured (journal/night-order.md). The simulated network packs nothing, so
+/// the link and the costs of bytes apply to the bytes before packing.
 inline constexpr MachineModel kFullNightMachine{.link_mbit = 1000,
-                                                .link_rtt_ms = 3.5,
+                                                .link_rtt_ms = 4,
                                                 .speed_ratio = 1.4,
-                                                .sequential_slowdown = 1.47,
-                                                .task_slowdown = 1.39,
+                                                .sequential_slowdown = 1,
+                                                .task_slowdown = 0.88,
+                                                .message_cpu_us = 40,
                                                 .kibibyte_cpu_us = 2.6,
-                                                .task_cpu_us = 500,
-                                                .kernel_message_cpu_us = 100,
-                                                .kernel_kibibyte_cpu_us = 6.5,
-                                                .stolen_fraction = 0.035,
+                                                .task_cpu_us = 350,
+                                                .kernel_message_cpu_us = 45,
+                                                .kernel_kibibyte_cpu_us = 3,
+                                                .stolen_fraction = 0.075,
                                                 .max_thread_count = 4};
 
 inline constexpr double kFullNightHaloSizeFactor = 0.8;

@@ -32,6 +32,7 @@ struct CommandOptions {
       .has_distinct_bodies = true};
   std::optional<int> simulated_s;
   std::optional<uint32_t> member_count;
+  std::optional<double> link_rtt_ms;
   double cell_fraction = 1;
   std::vector<std::string> timeline_patterns;
   std::map<bench::Action, std::vector<double>> incident_times_s;
@@ -92,7 +93,8 @@ void add_options(CLI::App& app, CommandOptions& options) {
 
   MachineModel& machine = options.night.machine;
   app.add_option("--link-mbit", machine.link_mbit, "Bandwidth of each machine")->check(CLI::NonNegativeNumber);
-  app.add_option("--link-rtt-ms", machine.link_rtt_ms, "Round trip")->check(CLI::NonNegativeNumber);
+  app.add_option("--link-rtt-ms", options.link_rtt_ms, "Round trip (default: the machines', times the stride)")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--speed-ratio", machine.speed_ratio, "Fastest to slowest machine")->check(CLI::Range(1.0, 100.0));
   app.add_option("--task-slowdown", machine.task_slowdown, "Multiplies the times of all tasks")
       ->check(CLI::PositiveNumber);
@@ -134,6 +136,7 @@ NightOptions complete_options(const CommandOptions& options) {
   night.size.member_count = options.member_count.value_or(
       is_member ? 1 : std::clamp<uint32_t>(proportional_count, 1, flood::kMaxMemberCount));
   night.size.cell_count *= options.cell_fraction;
+  night.machine.link_rtt_ms = options.link_rtt_ms.value_or(night.machine.link_rtt_ms * night.forecast.round_stride);
   return night;
 }
 
