@@ -7,12 +7,10 @@ namespace neap::parameters {
 
 /// A program keeps the workers for this long, since a switch changes the worker process and cools the caches.
 NEAP_PARAMETER(Duration, time_slice, 50ms, 1ms, 500ms);
-/// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
-NEAP_PARAMETER(Duration, min_backfill_time, 2ms, 100us, 20ms);
-/// Backfill that is ahead of a spanning collection leaves workers free, whose cores the parallel loops of both use. A
-/// divided task costs about 9% more, so it gets one thread for each such fraction of its rounds that it leads by.
-NEAP_PARAMETER(double, backfill_lead_per_thread, 0.04, 0.005, 1);
-NEAP_PARAMETER(double, max_backfill_thread_count, 4, 1, 8);
+/// A shorter task ends before a pause would pay, and so is never backfill.
+NEAP_PARAMETER(Duration, min_backfill_time, 4ms, 100us, 20ms);
+/// A task of backfill is offered to other sites only after this time, which exceeds its longest pause.
+NEAP_PARAMETER(Duration, backfill_retry_delay, 600ms, 500ms, 4s);
 /// A replay that has found no free worker for this long runs on other sites, although its inputs must then travel.
 NEAP_PARAMETER(Duration, max_replay_wait, 2s, 50ms, 8s);
 /// A site with no free workers has other sites run at most this many of its replayed tasks at once.
@@ -21,6 +19,10 @@ NEAP_PARAMETER(size_t, max_remote_replayed_task_count, 8, 1, 32);
 NEAP_PARAMETER(Duration, replay_stall_time, 200ms, 20ms, 2s);
 /// A delay of a stencil that spans sites idles all of them, so it gets this many times the share of other work.
 NEAP_PARAMETER(float, coupled_share_ratio, 8, 1, 64);
+/// A collection with time to spare still runs one round for this many of a whole one that has none.
+NEAP_PARAMETER(double, max_yield_factor, 8, 2, 64);
+/// A collection does not yield to one with over this many times its rounds.
+NEAP_PARAMETER(float, max_yielding_length_ratio, 4, 1, 64);
 /// An idle site probes this many victims without a pause.
 NEAP_PARAMETER(uint32_t, immediate_probe_count, 3, 1, 8);
 /// The pause before its next probe, which then doubles.

@@ -28,10 +28,13 @@ double smooth_mean(double mean, double sample, uint32_t sample_count, double wei
 
 }  // namespace
 
-void discount_smaller_collections(Site& site, const PartLoad& planned, const Parameters& parameters) {
+void discount_smaller_collections(Site& site, const PartLoad& planned, double mean_load_s,
+                                  const Parameters& parameters) {
   for (const PartLoad& part : site.part_loads) {
     if (part.collection_hash != planned.collection_hash) {
-      const double ratio = std::min(kSimilarWorkRatio * part.collection_work_s / planned.collection_work_s, 1.0);
+      const double load_ratio = part.is_spanning || mean_load_s == 0 ? 0 : part.load_s / mean_load_s;
+      const double work_ratio = part.collection_work_s / planned.collection_work_s;
+      const double ratio = std::min(kSimilarWorkRatio * std::max(work_ratio, load_ratio), 1.0);
       const double min_factor =
           part.is_spanning ? std::sqrt(parameters.displaced_load_factor) : parameters.displaced_load_factor;
       const double discount_s = part.load_s * (1 - min_factor) * (1 - ratio * ratio);

@@ -11,8 +11,10 @@
 namespace neap::placement {
 
 /// Lowers the loads of `site` for a plan of the collection `planned`, by those of collections with less work. So large
-/// collections choose their sites first, and small ones fill what is left.
-void discount_smaller_collections(Site& site, const PartLoad& planned, const Parameters& parameters);
+/// collections choose their sites first, and small ones fill what is left. A whole collection whose own load is near
+/// `mean_load_s`, that of the sampled sites, has no time to spare and counts fully.
+void discount_smaller_collections(Site& site, const PartLoad& planned, double mean_load_s,
+                                  const Parameters& parameters);
 
 /// Returns an anchor's mean work after a further frame, which is its `sample_count`-th and follows the previous one by
 /// `interval_s`.

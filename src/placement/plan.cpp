@@ -18,6 +18,11 @@ constexpr size_t kMaxPartitionCount = 4;
 /// Below this fraction of the work, single anchors may also go straight to where they are needed, adjacent or not.
 constexpr double kMaxDirectMoveFraction = 0.2;
 constexpr double kLongTermHorizonCount = 2;
+/// Beside other work, a plan must lower the cost by this much more. A site that keeps too much work idles no core until
+/// the others run out, and by then its excess is a large fraction of what remains. So early moves would be wasted.
+constexpr double kMinBackfillGain = 0.25;
+/// The same for a collection that spans sites, whose waits backfill fills.
+constexpr double kMinSpanningGain = 0.05;
 
 struct SiteSet {
   std::vector<uint32_t> sites;  ///< Ascending.
@@ -70,9 +75,14 @@ class Planner {
     return cost * (1 + parameters_.transfer_uncertainty * moved_work_s / model_.get_total_work_s());
   }
 
-  bool is_clearly_lower(double cost, double moved_work_s) const {
-    return add_uncertainty(cost, moved_work_s) * (1 + parameters_.min_relative_gain * model_.get_waste_weight()) <
-           old_cost_;
+  bool is_clearly_lower(double cost, double moved_work_s, size_t part_count) const {
+    double min_gain = parameters_.min_relative_gain * model_.get_waste_weight();
+    if (!snapshot_.is_coupled || std::max(old_part_count_, part_count) == 1) {
+      min_gain += kMinBackfillGain * std::max(2 * snapshot_.contention - 1, 0.0);
+    } else if (old_part_count_ > 1) {
+      min_gain += kMinSpanningGain * std::min(2 * snapshot_.contention, 1.0);
+    }
+    return add_uncertainty(cost, moved_work_s) * (1 + min_gain) < old_cost_;
   }
 
   double compute_gain_s(double new_cost, double moved_work_s, bool is_long_term) const {
@@ -97,7 +107,7 @@ class Planner {
     plan.long_term_gain_s = compute_gain_s(plan.new_cost, moved_work_s, true);
     if (is_evacuation_) {
       plan.reason = Reason::kEvacuation;
-    } else if (is_clearly_lower(plan.new_cost, moved_work_s)) {
+    } else if (is_clearly_lower(plan.new_cost, moved_work_s, plan.new_part_count)) {
       plan.reason = plan.gain_s > plan.stall_s ? Reason::kGain : Reason::kStallTooLong;
     }
     return plan;
@@ -135,7 +145,7 @@ class Planner {
         finish_time_s = std::max(finish_time_s, model_.compute_finish_time_s(site, part, sites.size()));
       }
     }
-    if (is_clearly_lower(model_.bound_cost(set.shares), set.moved_work_s) &&
+    if (is_clearly_lower(model_.bound_cost(set.shares), set.moved_work_s, set.sites.size()) &&
         std::ranges::count(sets, set.sites, &SiteSet::sites) == 0) {
       set.estimated_net_gain_s =
           compute_gain_s(model_.bound_cost({finish_time_s, set.shares.works_s}), set.moved_work_s, true) -

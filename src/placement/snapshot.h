@@ -15,7 +15,7 @@ namespace neap::placement {
 /// A part of any collection, as a site reports it.
 struct PartLoad {
   uint32_t collection_hash = 0;
-  float collection_work_s = 0;  ///< Of a round of all parts, times the remaining fraction.
+  float collection_work_s = 0;  ///< Of a round of all parts.
   float load_s = 0;
   bool is_spanning = false;
 };

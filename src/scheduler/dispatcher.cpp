@@ -16,6 +16,8 @@ constexpr Duration kThrottlePollInterval = 5ms;
 /// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
 constexpr Duration kTaskOverhead = 2us;
 constexpr uint32_t kBackfillReplayDivisor = 2;
+/// Only a parallel loop can pause, so a program is backfill only if its tasks can use this many threads on average.
+constexpr double kMinBackfillThreadCount = 1.5;
 
 }  // namespace
 
@@ -97,20 +99,26 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
   const auto is_earlier = [&](const FrameRunner* other) {
     return other != &runner && get_rank(*other) < get_rank(runner);
   };
+  const bool can_pause = programs_.at(runner.get_link().get_id().program).thread_count >= kMinBackfillThreadCount &&
+                         runner.get_mean_run_time() >= parameters::min_backfill_time;
   const int max_priority =
-      compute_lead_fraction(runner, runners_) < kLeadFractionUnit ? UINT8_MAX - 1 : kMaxBackfillPriority;
-  return static_cast<uint8_t>(std::max<ptrdiff_t>(max_priority - std::ranges::count_if(runners_, is_earlier), 0));
+      can_pause && compute_time_share(runner, runners_).is_backfill ? kMaxBackfillPriority : UINT8_MAX - 1;
+  return static_cast<uint8_t>(
+      max_priority - std::min<ptrdiff_t>(std::ranges::count_if(runners_, is_earlier), kMaxBackfillPriority - 1));
 }
 
-size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {
-  const double lead_fraction = compute_lead_fraction(runner, runners_);
-  if (runner.get_mean_run_time() < parameters::min_backfill_time || lead_fraction < kLeadFractionUnit) {
-    return SIZE_MAX;
+bool Dispatcher::may_preempt_backfill(const FrameRunner& runner) const {
+  if (backfill_tasks_.empty() || service_.server.is_reserving_worker() ||
+      compute_priority(runner) <= kMaxBackfillPriority) {
+    return false;
   }
-  const double thread_count = std::min(
-      programs_.at(runner.get_link().get_id().program).thread_count,
-      std::clamp(lead_fraction / parameters::backfill_lead_per_thread, 1.0, parameters::max_backfill_thread_count));
-  return static_cast<size_t>(std::ceil(get_worker_count() / thread_count));
+  // Backfill whose share is due keeps its workers.
+  const auto rank = get_rank(runner);
+  const size_t yielding_count = std::ranges::count_if(std::views::keys(backfill_tasks_), [&](TaskId task) {
+    const auto entry = running_tasks_.find(task);
+    return entry != running_tasks_.end() && rank < get_rank(*entry->second);
+  });
+  return yielding_count > 0 && count_local_tasks() - yielding_count < get_worker_count();
 }
 
 void Dispatcher::set_evacuating(bool is_evacuating) {
@@ -156,12 +164,13 @@ void Dispatcher::dispatch_tasks() {
     runner->confirm_speculations();
   }
   on_dispatching_();
+  absl::erase_if(backfill_tasks_, [this](const auto& entry) { return !running_tasks_.contains(entry.first); });
   for (FrameRunner* runner : runners_) {
     runner->start_frees();
   }
   if (!is_stopped_ && (update_replay_wait() || executor_.get_worker_count() == 0)) {
     repetitions_.submit_remote_tasks();
-  } else if (!is_stopped_ && has_capacity()) {
+  } else if (!is_stopped_ && (has_capacity() || !backfill_tasks_.empty())) {
     for (RepetitionGroup* replay : get_replays()) {
       const bool is_backfill = is_backfill_replay(*replay, runners_, get_worker_count());
       const size_t task_limit =
@@ -181,8 +190,7 @@ void Dispatcher::dispatch_tasks() {
         platform_.reach_fault_point("attempt.throttled");
         continue;
       }
-      const size_t task_limit = compute_task_limit(*runner);
-      while (has_capacity() && running_tasks_.size() < task_limit &&
+      while ((has_capacity() || may_preempt_backfill(*runner)) &&
              (runner->submit_next_task() || runner->submit_speculative_task())) {
       }
       if (runner->is_fan_out_exhausted()) {
@@ -232,6 +240,9 @@ void Dispatcher::fill_counters(EngineCounters& counters) const {
 void Dispatcher::submit_task(FrameRunner& runner, Task task) {
   running_tasks_[task.id] = &runner;
   task.priority = compute_priority(runner);
+  if (task.priority <= kMaxBackfillPriority) {
+    backfill_tasks_[task.id] = platform_.loop.get_time();
+  }
   executor_.submit_task(std::move(task));
 }
 
@@ -252,7 +263,12 @@ void Dispatcher::count_commits(uint64_t frame_count) {
 
 std::vector<TaskId> Dispatcher::list_running_tasks() const {
   std::vector<TaskId> tasks;
-  std::ranges::copy(std::views::keys(running_tasks_), std::back_inserter(tasks));
+  // A task that may have paused is not overdue, and says nothing about the site's speed.
+  std::ranges::copy_if(std::views::keys(running_tasks_), std::back_inserter(tasks), [this](TaskId task) {
+    const auto entry = backfill_tasks_.find(task);
+    return entry == backfill_tasks_.end() ||
+           platform_.loop.get_time() - entry->second > parameters::backfill_retry_delay;
+  });
   repetitions_.append_retriable_tasks(tasks);
   return tasks;
 }

@@ -95,8 +95,8 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   /// have run for less than their share, the spanning collection with the most remaining rounds is first.
   std::tuple<int64_t, int64_t, int64_t, double> get_rank(const FrameRunner& runner) const;
   uint8_t compute_priority(const FrameRunner& runner) const;
-  /// Returns the number of the site's running tasks from which `runner` starts no further one.
-  size_t compute_task_limit(const FrameRunner& runner) const;
+  /// Returns whether `runner` may start a task although the executor has no capacity, because backfill pauses for it.
+  bool may_preempt_backfill(const FrameRunner& runner) const;
   const std::vector<RepetitionGroup*>& get_replays() const {
     return repetitions_.get_groups(RepetitionPurpose::kReplay);
   }
@@ -118,6 +118,8 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   std::vector<FrameRunner*> runners_;
   absl::flat_hash_map<ProgramUid, Program> programs_;
   absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;
+  /// The start times of the tasks that can pause. dispatch_tasks() erases those that have left `running_tasks_`.
+  absl::flat_hash_map<TaskId, TimePoint> backfill_tasks_;
   std::map<ShareGroup, Group> groups_;  ///< The default one, and those of `runners_` that have run a task.
   Duration group_time_floor_{};         ///< As Group::program_time_floor.
   TaskId last_task_id_ = 0;

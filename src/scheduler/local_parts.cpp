@@ -44,6 +44,7 @@ std::map<CollectionId, LocalParts::Totals> LocalParts::list_totals() const {
       Totals& totals = all_totals[{runner->get_link().get_id(), key}];
       totals.runner = std::cmp_greater(load.anchor_count, totals.anchor_count) ? runner : totals.runner;
       totals.work_s += convert_to_seconds(load.remaining_time) * speed_estimator_.get_speed();
+      totals.round_work_s += convert_to_seconds(load.run_time) * speed_estimator_.get_speed();
       totals.anchor_count += load.anchor_count;
       totals.absent_count += load.absent_count;
       totals.is_spanning |= !anchors.list_peer_shards(key).empty();
@@ -135,7 +136,7 @@ placement::Site LocalParts::describe_site(const AttemptId& attempt, int64_t dead
         totals.runner->get_link().get_urgency().deadline_unix_ms <= deadline_unix_ms) {
       const auto known = collection_works_s_.find(collection);
       site.part_loads.push_back({collection.get_hash(),
-                                 std::max(static_cast<float>(totals.work_s),
+                                 std::max(static_cast<float>(totals.round_work_s),
                                           totals.is_spanning && known != collection_works_s_.end() ? known->second : 0),
                                  static_cast<float>(totals.work_s / site.get_capacity()), totals.is_spanning});
     }
@@ -218,11 +219,11 @@ void LocalParts::log_parts() {
   for (const FrameRunner* runner : dispatcher_.get_runners()) {
     const AnchorLoads::Sum& total = runner->get_graph().get_anchors().get_loads().get_total();
     if (const ProgramUid& program = runner->get_link().get_id().program; total.anchor_count > 0) {
-      text +=
-          fmt::format("; program={} anchors={} round_ms={:.2f} remaining_fraction={:.5f} spanning={:d} run_s={:.3f}",
-                      format_uid(program), total.anchor_count, convert_to_seconds(total.run_time) * 1e3,
-                      1.0 * total.remaining_time / total.run_time, runner->get_graph().is_coupled(),
-                      convert_to_seconds(dispatcher_.get_run_time(program)));
+      text += fmt::format(
+          "; program={} attempt={} anchors={} round_ms={:.2f} remaining_fraction={:.5f} spanning={:d} run_s={:.3f}",
+          format_uid(program), runner->get_link().get_id().number, total.anchor_count,
+          convert_to_seconds(total.run_time) * 1e3, 1.0 * total.remaining_time / total.run_time,
+          runner->get_graph().is_coupled(), convert_to_seconds(dispatcher_.get_run_time(program)));
     }
   }
   platform_.logger.debug("parts: speed={:.2f} run_s={:.3f} cores={:.2f} save_ms={:.1f}{}", speed_estimator_.get_speed(),

@@ -13,7 +13,8 @@ namespace neap {
 class LocalParts {
  public:
   struct Totals {
-    double work_s = 0;  ///< Of one round, times the remaining fraction.
+    double round_work_s = 0;
+    double work_s = 0;  ///< That times the remaining fraction.
     size_t anchor_count = 0;
     size_t absent_count = 0;  ///< The anchors whose first frame is ready, and will create their body.
     size_t shard_count = 0;

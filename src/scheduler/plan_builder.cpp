@@ -24,14 +24,20 @@ PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Partici
   placement::estimate_unmeasured_work(snapshot_, parameters);
   add_edges();
   for (const placement::Anchor& anchor : snapshot_.anchors) {
-    collection_work_s_ += static_cast<float>(snapshot_.remaining_fraction * anchor.work_s);
+    collection_work_s_ += static_cast<float>(anchor.work_s);
   }
   double other_work_s = 0;
-  for (placement::Site& site : snapshot_.sites) {
+  double mean_load_s = 0;
+  for (const placement::Site& site : snapshot_.sites) {
     other_work_s += site.load_s * site.get_capacity();
-    placement::discount_smaller_collections(site, {request.collection.get_hash(), collection_work_s_}, parameters);
+    mean_load_s += site.load_s / static_cast<double>(snapshot_.sites.size());
   }
-  snapshot_.contention = other_work_s > 0 ? other_work_s / (other_work_s + collection_work_s_) : 0;
+  for (placement::Site& site : snapshot_.sites) {
+    placement::discount_smaller_collections(site, {request.collection.get_hash(), collection_work_s_}, mean_load_s,
+                                            parameters);
+  }
+  snapshot_.contention =
+      other_work_s > 0 ? other_work_s / (other_work_s + snapshot_.remaining_fraction * collection_work_s_) : 0;
 }
 
 void PlanBuilder::add_anchors() {

@@ -296,8 +296,9 @@ void Planner::finish_plan() {
   if (const auto level = plan.is_accepted() ? spdlog::level::debug : spdlog::level::trace;
       platform_.logger.should_log(level)) {
     const CollectionId& collection = session_.request.collection;
-    platform_.logger.log(level, "plan for collection {:016x} of program {} {}", collection.key,
-                         format_uid(collection.attempt.program), describe_plan(builder.get_snapshot(), plan));
+    platform_.logger.log(level, "plan for collection {:016x} of program {} attempt {} {}", collection.key,
+                         format_uid(collection.attempt.program), collection.attempt.number,
+                         describe_plan(builder.get_snapshot(), plan));
   }
   std::vector<TransferOrder> orders = builder.make_orders(plan);
   for (TransferOrder& order : orders) {

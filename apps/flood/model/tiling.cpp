@@ -26,6 +26,9 @@ constexpr double kMinTallTileSurplus = 1.5;
 /// A member with more ordinary tiles is likely to span sites. It waits for tokens in each round, and keeps short tasks.
 constexpr double kMaxTallMemberTileCount = 32;
 constexpr double kTallTileHeightFactor = 2;
+/// In such a batch, a member of up to this many ordinary tiles is one tile, and so needs no halos and no coordinator.
+/// It fills the waits of larger members, and its parallel loop can use a whole site (journal/night-order.md).
+constexpr double kMaxWholeMemberTileCount = 4;
 /// A second round between exchanges halves the tasks and the waits for tokens, and repeats 4% more updates in tiles of
 /// this size. That pays for a member of so many tiles that it spans sites (journal/two-rounds-per-exchange.md).
 constexpr double kMinTwoRoundTileCellCount = 500'000;
@@ -145,6 +148,11 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
       static_cast<double>(model_box.get_cell_count()) < kMaxTallMemberTileCount * tile_cell_count &&
       2 * options.verified_batch_cell_count * forecast.member_count / tile_cell_count >=
           kMinTallTileSurplus * options.count_pool_tiles()) {
+    if (static_cast<double>(model_box.get_cell_count()) <=
+        std::min<double>(kMaxWholeMemberTileCount * tile_cell_count, kMaxTileCellCount)) {
+      return {model_box, align_to_blocks(model_box.columns).end, std::max(model_box.rows.end, halo_width), halo_width,
+              update_count};
+    }
     tile_cell_count *= kTallTileHeightFactor;
   }
   Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width, kMaxTileCellCount / width),

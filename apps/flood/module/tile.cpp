@@ -38,7 +38,7 @@ std::span<Word> align_to_cache_line(std::span<Word> words) {
 RoundResult run_round(neap::Context& context, PatchRound round, const std::optional<RoundPlan>& saved_part,
                       const MemberItems& items, TileIndex tile, const neap::Accumulate<int64_t>& series,
                       RowRing& ring) {
-  context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
+  context.set_anchor_progress(items.compute_anchor_progress(round.plan.window.end_s));
   Flow initial_flow;
   Halo initial_halo;
   if (round.plan.window.start_s == 0 && items.initial_flow_count > 0) {

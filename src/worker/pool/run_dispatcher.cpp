@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/assert.h"
+#include "task/task_priority.h"
 
 namespace neap::pool {
 namespace {
@@ -30,6 +31,13 @@ bool is_interrupting(const Run& run) {
   const Task& task = run.task->start.task;
   return !task.is_fused() && task.followers.empty() &&
          (run.task->program->estimator.get_interrupting_microthreads() & get_microthread_bit(task.microthread)) != 0;
+}
+
+bool runs_long_backfill(const Worker* worker) {
+  const Run& run = worker->runs.front();
+  const Task& task = run.task->start.task;
+  return worker->predecessor == nullptr && run.weight_ns == kWorkerCapacityNs && task.priority > 0 &&
+         task.priority <= kMaxBackfillPriority;
 }
 
 bool may_delay_reports(const Worker* worker) {
@@ -78,9 +86,16 @@ void assign_output_blocks(TaskState& state, BodyArena& arena) {
 bool RunDispatcher::has_queued_start() const { return std::ranges::any_of(busy_workers_, ends_with_queued_start); }
 
 bool RunDispatcher::has_long_run_on_each_core() const {
-  return busy_workers_.size() == worker_count_ && std::ranges::all_of(busy_workers_, [](const Worker* worker) {
+  return busy_workers_.size() >= worker_count_ && std::ranges::all_of(busy_workers_, [](const Worker* worker) {
            return worker->runs.front().weight_ns == kWorkerCapacityNs;
          });
+}
+
+bool RunDispatcher::may_preempt_backfill(const Run& run) const {
+  // A reduced `worker_count_` bounds the workers' memory.
+  return run.task->start.task.priority > kMaxBackfillPriority &&
+         worker_count_ == workers_.get_cores().get_core_count() &&
+         count_running_workers() - std::ranges::count_if(busy_workers_, runs_long_backfill) < worker_count_;
 }
 
 uint64_t RunDispatcher::get_interrupting_microthreads(const Program& program) const {
@@ -172,6 +187,9 @@ void RunDispatcher::release_idle_cores() {
       workers_.get_cores().set_use(worker->core_table_index, {});
     }
   }
+  if (!newly_idle_workers_.empty()) {
+    workers_.get_cores().wake_paused_loops();
+  }
   newly_idle_workers_.clear();
 }
 
@@ -232,7 +250,8 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
 
 Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker) {
   const TaskState& task = *run.task;
-  const bool may_wake_worker = has_free_core() || (has_long_run_on_each_core() && is_interrupting(run));
+  const bool may_wake_worker =
+      has_free_core() || (has_long_run_on_each_core() && is_interrupting(run)) || may_preempt_backfill(run);
   const bool is_audit = task.start.task.is_audit;
   if (suspending_worker != nullptr) {
     if (suspending_worker->runs.empty()) {
@@ -308,7 +327,7 @@ void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
 void RunDispatcher::append_run(Worker& worker, Run run) {
   if (worker.runs.empty()) {
     NEAP_ASSERT(worker.predecessor != nullptr || has_free_core() || has_long_run_on_each_core() ||
-                run.task->start.task.is_audit);
+                may_preempt_backfill(run) || run.task->start.task.is_audit);
     worker.connection.set_preempting(worker.has_loaded_module && is_interrupting(run));
     if (worker.predecessor == nullptr) {
       newly_busy_workers_.push_back(&worker);

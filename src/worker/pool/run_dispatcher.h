@@ -8,7 +8,7 @@
 // A task that waits in a worker saves a wake-up of the site, but goes before more urgent ones. So while programs
 // alternate, a task of kExclusiveTaskNs fills its worker.
 // While every core has a long task, one short task may run in a further worker, which preempts one of them. An audit
-// that finds no worker gets a further one too.
+// that finds no worker gets a further one too. So does any task for which a long one of backfill pauses (core_table.h).
 //
 // A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the
 // task is cancelled there and replayed in another, so that tasks which suspend early do not pile up in one worker.
@@ -77,6 +77,7 @@ class RunDispatcher {
   size_t count_running_workers() const { return busy_workers_.size() - successor_count_; }
   bool has_free_core() const { return count_running_workers() < worker_count_; }
   bool has_long_run_on_each_core() const;
+  bool may_preempt_backfill(const Run& run) const;
   /// Returns an idle worker of `program`, which will run after the least loaded chain of workers, or null.
   Worker* add_successor(Program& program);
   /// Makes `successor` wait for `predecessor`, or run at once if that is null. `successor` may be null too.

@@ -1,11 +1,9 @@
 #include "worker/process/thread_team.h"
 
-#include <linux/futex.h>
 #include <pthread.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 #include <x86gprintrin.h>
 
+#include "task/task_priority.h"
 #include "worker/fiber.h"
 #include "worker/running_call.h"
 
@@ -15,9 +13,9 @@ namespace {
 /// A site with N cores has N workers for each program, so this bounds its threads.
 constexpr uint32_t kMaxThreadCount = 8;
 constexpr size_t kStackGuardBytes = 1U << 20U;
-constexpr timespec kPollInterval{.tv_nsec = 400'000};
-/// Bounds the delay of a loop, since other tasks may never leave it a core.
-constexpr int kMaxPollCount = 200;
+/// The site wakes a paused loop. This timeout only covers a race, or a core that no report frees.
+constexpr auto kPollInterval = std::chrono::milliseconds(10);
+constexpr int kMaxPollCount = kMaxBackfillPause / kPollInterval;
 constexpr int kMaxLockAttemptCount = 500;
 
 }  // namespace
@@ -68,7 +66,6 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
   Lock lock(mutex_);
   is_loop_running_ = true;
   loop_ = loop;
-  poll_count_ = 0;
   loop_.min_range_length = std::max(loop.min_range_length, 1U);
   statistics_.useful_thread_count =
       std::clamp<uint32_t>(loop.part_count / loop_.min_range_length, statistics_.useful_thread_count, threads_.size());
@@ -239,10 +236,15 @@ ThreadLimits ThreadTeam::wait_for_core() {
   ThreadLimits limits = cores_.compute_limits(index_, priority_);
   if (limits.keep_count == 0 && poll_count_ < kMaxPollCount) {
     change_running_count(-1);
-    mark_sleeping();
-    for (uint32_t word = 0; limits.keep_count == 0 && poll_count_ < kMaxPollCount; ++poll_count_) {
-      ::syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &kPollInterval);
+    // Its claim keeps other loops from splitting for the next core that becomes free.
+    cores_.set_use(index_, {1, 1, priority_, WorkerPhase::kPaused});
+    for (; poll_count_ < kMaxPollCount; ++poll_count_) {
+      const uint32_t wake_count = cores_.get_wake_count();
       limits = cores_.compute_limits(index_, priority_);
+      if (limits.keep_count > 0) {
+        break;
+      }
+      cores_.wait_for_wake(wake_count, kPollInterval);
     }
     change_running_count(1);
   }

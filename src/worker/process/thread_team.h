@@ -45,7 +45,10 @@ class ThreadTeam final : public LoopRunner {
   void run_loop(const abi::ParallelLoop& loop) override;
   bool is_loop_running() const { return is_loop_running_; }
   /// Returns those of the loops since the last call.
-  LoopStatistics take_statistics() { return std::exchange(statistics_, {}); }
+  LoopStatistics take_statistics() {
+    poll_count_ = 0;
+    return std::exchange(statistics_, {});
+  }
 
  private:
   /// Spins before it sleeps, since it is held for far less time than a wake-up takes.
@@ -115,7 +118,7 @@ class ThreadTeam final : public LoopRunner {
   int running_count_ = 1;                   ///< Includes the threads that have been woken, and have not noticed yet.
   int paused_count_ = 0;
   int helper_wake_count_ = 0;
-  int poll_count_ = 0;  ///< In the running loop.
+  int poll_count_ = 0;  ///< In the running task.
   uint64_t last_change_ticks_ = 0;
   LoopStatistics statistics_;
 };

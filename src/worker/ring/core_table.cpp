@@ -1,17 +1,16 @@
 #include "worker/ring/core_table.h"
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <ctime>
 #include <tuple>
 
 #include "task/task_priority.h"
 
 namespace neap {
-namespace {
-
-/// Each further range repeats work, so a task takes no more cores than this from backfill.
-constexpr int kMaxPreemptingThreadCount = 4;
-
-}  // namespace
 
 void CoreTable::reset_use(uint32_t index) {
   set_use(index, {});
@@ -62,8 +61,7 @@ CpuClaims CoreTable::compute_claims(uint32_t index, uint8_t priority) const {
 ThreadLimits CoreTable::compute_limits(uint32_t index, uint8_t priority) const {
   const auto core_count = static_cast<int>(std::min<size_t>(core_count_, entries_.size()));
   ThreadLimits limits{core_count, core_count};
-  int backfill_count = 0;  // Those that give up their last core before this worker does.
-  int reserved_count = 0;  // The cores that this worker, if it is backfill, must leave to others.
+  int preceding_count = 0;  // The tasks that keep their cores if this one, as backfill, can pause instead.
   bool has_foreground = false;
   const size_t index_end = get_index_end();
   for (size_t other_index = 0; other_index < index_end; ++other_index) {
@@ -72,28 +70,38 @@ ThreadLimits CoreTable::compute_limits(uint32_t index, uint8_t priority) const {
       const int claimed_count = std::max(use.useful_thread_count, use.running_thread_count);
       limits.start_count -= use.priority > priority ? claimed_count : use.running_thread_count;
       limits.keep_count -= use.priority > priority ? claimed_count : 1;
-      if (use.priority > kMaxBackfillPriority) {
-        has_foreground = true;
-        reserved_count += std::clamp<int>(use.running_thread_count, std::min(claimed_count, kMaxPreemptingThreadCount),
-                                          claimed_count);
-      } else if (use.phase == WorkerPhase::kInLoop &&
-                 std::pair(use.priority, other_index) < std::pair(priority, size_t{index})) {
-        ++backfill_count;
-      } else {
-        ++reserved_count;
-      }
       // The threads of a lower priority will pause.
       limits.start_count += use.priority < priority ? use.running_thread_count - 1 : 0;
+      has_foreground |= use.priority > kMaxBackfillPriority;
+      // The order is that of CpuClaims::yielding_mask.
+      const bool pauses_first = use.phase == WorkerPhase::kInLoop &&
+                                std::pair(use.priority, size_t{index}) < std::pair(priority, other_index);
+      preceding_count += pauses_first || use.phase == WorkerPhase::kPaused ? 0 : 1;
     }
   }
-  if (priority > kMaxBackfillPriority) {
-    limits.start_count =
-        std::max(limits.start_count, std::min(limits.start_count + backfill_count, kMaxPreemptingThreadCount));
-    limits.keep_count += backfill_count;
-  } else if (has_foreground && reserved_count >= core_count) {
+  if (priority <= kMaxBackfillPriority && has_foreground && preceding_count >= core_count) {
     return {0, 0};
   }
   return {std::max(limits.start_count, 1), std::max(limits.keep_count, 1)};
+}
+
+void CoreTable::wait_for_wake(uint32_t wake_count, std::chrono::nanoseconds timeout) {
+  const timespec time{.tv_nsec = timeout.count()};
+  ::syscall(SYS_futex, &wake_count_, FUTEX_WAIT, wake_count, &time);
+}
+
+void CoreTable::wake_paused_loops() {
+  auto idle_count = static_cast<int>(std::min<size_t>(core_count_, entries_.size()));
+  bool has_paused_loop = false;
+  for (size_t index = get_index_end(); index-- > 0;) {
+    const CoreUse use = entries_[index].use.load(std::memory_order_relaxed);
+    has_paused_loop |= use.phase == WorkerPhase::kPaused;
+    idle_count -= use.running_thread_count > 0 && use.phase != WorkerPhase::kPaused ? 1 : 0;
+  }
+  if (has_paused_loop && idle_count > 0) {
+    ++wake_count_;
+    ::syscall(SYS_futex, &wake_count_, FUTEX_WAKE, idle_count);
+  }
 }
 
 }  // namespace neap

@@ -1,19 +1,22 @@
 // How the workers of a site divide its cores among their threads, with no message to the site.
 //
-// Each worker publishes how many threads it runs and how many it could use. Every running task has one core. The other
-// cores go to the parallel loops of the highest priority, and among equal ones to the first that takes them. A loop of
-// backfill gives up even its last core.
+// Each worker publishes how many threads it runs and how many it could use. Every task has one core. The other cores
+// go to the parallel loops of the highest priority, and among equal ones to the first that takes them.
+//
+// A site may start more tasks than it has cores, if the surplus is backfill. The loops of the lowest priority then
+// pause, until the site wakes them at the end of another task.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 
 namespace neap {
 
 /// Outside loops, a worker does not notice when the kernel moves it to another CPU.
-enum class WorkerPhase : uint8_t { kSerial, kInLoop, kWaking };
+enum class WorkerPhase : uint8_t { kSerial, kInLoop, kWaking, kPaused };
 
 struct alignas(uint32_t) CoreUse {
   uint8_t running_thread_count = 0;
@@ -53,6 +56,13 @@ class CoreTable {
   CpuClaims compute_claims(uint32_t index, uint8_t priority) const;
   ThreadLimits compute_limits(uint32_t index, uint8_t priority) const;
 
+  /// A paused loop reads this before compute_limits(), and passes it to wait_for_wake(), so that it misses no wake-up.
+  uint32_t get_wake_count() const { return wake_count_; }
+  /// `timeout` is under 1 s.
+  void wait_for_wake(uint32_t wake_count, std::chrono::nanoseconds timeout);
+  /// For the site. Wakes one paused loop for each core that has no task.
+  void wake_paused_loops();
+
  private:
   /// Workers write theirs for each task, so no two share a cache line.
   struct alignas(64) Entry {
@@ -64,6 +74,7 @@ class CoreTable {
 
   std::atomic<uint32_t> core_count_;
   std::atomic<uint32_t> index_end_;
+  std::atomic<uint32_t> wake_count_;  ///< A futex.
   std::array<Entry, 2048> entries_;
 };
 

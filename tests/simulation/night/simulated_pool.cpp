@@ -152,7 +152,8 @@ std::unique_ptr<Executor> SimulatedPool::wrap_executor(Executor& executor, Event
       .daemon_interference = machine.daemon_interference,
       .get_system_cpu_time = get_system_cpu_time,
       .max_thread_count = machine.max_thread_count,
-      .min_thread_time = WorkerModel().min_thread_time * round_stride};
+      .min_thread_time = WorkerModel().min_thread_time * round_stride,
+      .max_pause_time = kMaxBackfillPause * round_stride};
   std::unique_ptr<ModelledExecutor> modelled = create_executor_(executor, loop, model);
   process_models_[starting_host_index_] = {&dynamic_cast<SimulatedEventLoop&>(loop), modelled.get()};
   return decorate_executor_ ? decorate_executor_(std::move(modelled), starting_host_index_) : std::move(modelled);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <ranges>
 
 #include "base/hash.h"
 
@@ -145,27 +146,62 @@ void ModelledExecutor::apply_interference() {
   }
 }
 
-void ModelledExecutor::assign_cores() {
-  for (; running_runs_.size() < get_worker_count() && !waiting_runs_.empty(); waiting_runs_.pop_front()) {
-    Run& run = waiting_runs_.front();
-    const auto position = std::ranges::upper_bound(running_runs_, run.priority, std::greater(), &Run::priority);
-    running_runs_.insert(position, std::move(run));
+bool ModelledExecutor::can_pause(const Run& run) const {
+  return run.priority <= kMaxBackfillPriority && run.result.useful_thread_count > 1 &&
+         run.paused_time < model_.max_pause_time;
+}
+
+void ModelledExecutor::start_runs() {
+  for (auto run = waiting_runs_.begin(); run != waiting_runs_.end();) {
+    const auto keeps_worker = [&](const Run& other) {
+      return run->priority <= kMaxBackfillPriority || !can_pause(other);
+    };
+    if (std::ranges::count_if(running_runs_, keeps_worker) >= get_worker_count()) {
+      ++run;
+      continue;
+    }
+    const auto position = std::ranges::upper_bound(running_runs_, run->priority, std::greater(), &Run::priority);
+    running_runs_.insert(position, std::move(*run));
+    run = waiting_runs_.erase(run);
   }
-  auto idle_count = static_cast<int>(get_worker_count() - running_runs_.size());
+}
+
+void ModelledExecutor::assign_cores() {
+  start_runs();
+  auto idle_count = static_cast<int>(get_worker_count()) - static_cast<int>(running_runs_.size());
+  // The runs with the lowest priorities pause first. Those that have paused for too long then take others' cores.
+  for (const bool is_forced : {false, true}) {
+    for (Run& run : running_runs_ | std::views::reverse) {
+      if (idle_count < 0 &&
+          (is_forced ? run.thread_count > 0 && run.priority > kMaxBackfillPriority : can_pause(run))) {
+        run.thread_count = 0;
+        ++idle_count;
+      } else if (!is_forced) {
+        run.thread_count = std::max(run.thread_count, 1);
+      }
+    }
+  }
   for (Run& run : running_runs_) {
+    if (run.thread_count == 0) {
+      continue;
+    }
     const auto splittable_count = static_cast<int>(2 * run.remaining_time / model_.min_thread_time);
-    const int thread_count =
-        std::min<int>({1 + idle_count, run.result.useful_thread_count, std::max(run.thread_count, splittable_count)});
-    const int joined_count = std::max(thread_count - std::exchange(run.thread_count, thread_count), 0);
+    run.thread_count = std::min<int>(
+        {1 + std::max(idle_count, 0), run.result.useful_thread_count, std::max(run.thread_count, splittable_count)});
+    // A thread that has paused resumes its range.
+    const int joined_count = std::max(run.thread_count - run.peak_thread_count, 0);
+    run.peak_thread_count += joined_count;
     run.add_work(std::chrono::duration_cast<Duration>(run.modelled_time * model_.thread_overhead * joined_count));
-    idle_count -= thread_count - 1;
+    idle_count -= run.thread_count - 1;
   }
 }
 
 Duration ModelledExecutor::get_time_to_next_end() const {
   Duration time = Duration::max();
   for (const Run& run : running_runs_) {
-    time = std::min(time, (run.remaining_time + Duration(run.thread_count - 1)) / run.thread_count);
+    if (run.thread_count > 0) {
+      time = std::min(time, (run.remaining_time + Duration(run.thread_count - 1)) / run.thread_count);
+    }
   }
   return time;
 }
@@ -177,7 +213,8 @@ void ModelledExecutor::advance_runs() {
     model_time_ += step;
     for (auto run = running_runs_.begin(); run != running_runs_.end();) {
       run->remaining_time -= step * run->thread_count;
-      run->result.helper_time_ns += step.count() * (run->thread_count - 1);
+      run->result.helper_time_ns += step.count() * std::max(run->thread_count - 1, 0);
+      run->paused_time += run->thread_count == 0 ? step : Duration();
       if (run->remaining_time > Duration()) {
         ++run;
       } else {

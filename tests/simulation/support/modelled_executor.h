@@ -9,6 +9,7 @@
 #include "platform/simulation/simulated_event_loop.h"
 #include "task/forwarding_executor.h"
 #include "task/preemption_filter.h"
+#include "task/task_priority.h"
 
 namespace neap {
 
@@ -58,6 +59,7 @@ struct WorkerModel {
   Duration min_thread_time = std::chrono::milliseconds(4);
   /// Each thread that joins a task adds this fraction of its modelled duration to its work.
   double thread_overhead = 0.02;
+  Duration max_pause_time = kMaxBackfillPause;  ///< Of a task of backfill that can use several threads.
 };
 
 /// Wraps an executor whose tasks take no time, and holds each result for as long as a worker would compute it.
@@ -86,7 +88,9 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
     uint8_t priority = 0;
     Duration modelled_time{};                 ///< Without add_work().
     Duration remaining_time = modelled_time;  ///< On one core.
-    int thread_count = 1;
+    int thread_count = 1;                     ///< 0 while it is paused.
+    int peak_thread_count = 1;
+    Duration paused_time{};
     Duration lost_time{};  ///< The part of add_work() that the daemon and the system have caused.
 
     void add_work(Duration time) {
@@ -112,6 +116,8 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   Duration get_system_cpu_time() const;
   void apply_interference();
   /// Starts waiting runs on free workers, and divides the other cores among the running ones.
+  bool can_pause(const Run& run) const;
+  void start_runs();
   void assign_cores();
   Duration get_time_to_next_end() const;
   /// Brings the runs to the present. A worker starts its next task even while the event loop is busy.

@@ -130,6 +130,9 @@ TEST(TilingTest, AVerifiedBatchHasTallTilesOnlyIfThePoolKeepsEnough) {
   EXPECT_EQ(make_batch_tiling(100e6, 420).tile_height, ordinary.tile_height);
   forecast.grid = {4800, 4800};
   EXPECT_EQ(make_batch_tiling(100e6, 20).tile_height, make_batch_tiling(0, 20).tile_height) << "a large member";
+  forecast.grid = {1500, 1400};
+  EXPECT_EQ(make_batch_tiling(100e6, 20).get_tile_count(), 1) << "a small member";
+  EXPECT_GT(make_batch_tiling(100e6, 420).get_tile_count(), 1);
 }
 
 TEST(TilingTest, OnlyLargeMembersOfABatchRunTwoRoundsBetweenExchanges) {

@@ -11,12 +11,22 @@ TEST(Estimators, OnlySmallerCollectionsAreDiscounted) {
   const Site site{
       .load_s = 7, .spanning_load_s = 3, .part_loads = {{1, 0.1F, 1, true}, {2, 90, 2, true}, {3, 0.1F, 4, false}}};
   Site seen = site;
-  discount_smaller_collections(seen, {1, 100}, kParameters);
+  discount_smaller_collections(seen, {1, 100}, 1000, kParameters);
   EXPECT_NEAR(seen.load_s, 3 + 4 * kParameters.displaced_load_factor, 1e-3);
   EXPECT_EQ(seen.spanning_load_s, 3);
   seen = site;
-  discount_smaller_collections(seen, {3, 0.1F}, kParameters);
+  discount_smaller_collections(seen, {3, 0.1F}, 1000, kParameters);
   EXPECT_EQ(seen.load_s, 7);
+}
+
+TEST(Estimators, AWholeCollectionWithNoTimeToSpareIsNotDiscounted) {
+  const auto compute_seen_load_s = [](double mean_load_s) {
+    Site site{.load_s = 4, .part_loads = {{2, 0.1F, 4, false}}};
+    discount_smaller_collections(site, {1, 100}, mean_load_s, kParameters);
+    return site.load_s;
+  };
+  EXPECT_EQ(compute_seen_load_s(4.5), 4);
+  EXPECT_LT(compute_seen_load_s(10), 2);
 }
 
 TEST(Estimators, OnePreemptedFrameBarelyChangesAnAnchorsWork) {

@@ -146,6 +146,17 @@ TEST_F(PlanTest, BackfillThatMeetsItsTargetMovesOnlyToASiteWithNone) {
   EXPECT_THAT(count_anchors(), ElementsAre(0, 0, 4));
 }
 
+TEST_F(PlanTest, AWholeCollectionAmongOthersMovesOnlyForALargeImbalance) {
+  make_grid(2, 2);
+  snapshot_.contention = 1;
+  snapshot_.sites[0].load_s = 1;
+  snapshot_.sites[1].load_s = 0.75;
+  EXPECT_EQ(apply_plan(), Reason::kBalanced);
+  snapshot_.sites[1].load_s = 0.6;
+  EXPECT_EQ(apply_plan(), Reason::kGain);
+  EXPECT_THAT(count_anchors(), ElementsAre(0, 4));
+}
+
 TEST_F(PlanTest, InABusyPoolTheGainMustRepayTheCpuTimeOfTheTransfers) {
   make_grid(2, 2, 2e7);
   snapshot_.sites[0].load_s = 1;

@@ -30,12 +30,26 @@ TEST(CoreTable, AHigherPriorityTakesAllButOneCoreOfEachOtherTask) {
   EXPECT_EQ(compute_limits(1, {{1, 8, 2}, {1, 8, 2}}), std::pair(1, 1));
 }
 
-TEST(CoreTable, ALoopOfBackfillGivesUpItsLastCore) {
-  constexpr CoreUse kBackfill{1, 8, 5, WorkerPhase::kInLoop};
-  constexpr CoreUse kForeground{1, 8, 200, WorkerPhase::kInLoop};
-  EXPECT_EQ(compute_limits(200, {kBackfill, kBackfill, kBackfill, kBackfill, kBackfill, kBackfill}).first, 4);
-  EXPECT_EQ(compute_limits(5, {kForeground, kBackfill}), std::pair(1, 1));
-  EXPECT_EQ(compute_limits(5, {kForeground, kForeground}), std::pair(0, 0));
+constexpr CoreUse kBackfill{1, 8, 5, WorkerPhase::kInLoop};
+constexpr CoreUse kPaused{1, 1, 5, WorkerPhase::kPaused};
+constexpr CoreUse kForeground{1, 8, 200, WorkerPhase::kInLoop};
+
+TEST(CoreTable, NoLoopSplitsForTheOnlyCoreOfBackfill) {
+  EXPECT_EQ(compute_limits(200, {kBackfill, kBackfill, kBackfill, kBackfill, kBackfill, kBackfill}), std::pair(2, 2));
+  EXPECT_EQ(compute_limits(200, {kPaused, kPaused, kPaused, kPaused, kPaused, kPaused, kPaused}), std::pair(1, 1));
+  EXPECT_EQ(compute_limits(5, {kForeground, kForeground}), std::pair(1, 1));
+}
+
+TEST(CoreTable, TheLowestBackfillPausesWhileTasksOutnumberTheCores) {
+  const auto compute_keep_count = [](uint8_t priority, CoreUse first, CoreUse other) {
+    return compute_limits(priority, {first, other, other, other, other, other, other, other}).second;
+  };
+  EXPECT_EQ(compute_keep_count(5, kForeground, kForeground), 0);
+  EXPECT_EQ(compute_keep_count(4, kForeground, kBackfill), 0);
+  EXPECT_EQ(compute_keep_count(6, kForeground, kBackfill), 1);
+  EXPECT_EQ(compute_keep_count(4, kPaused, kForeground), 1);
+  EXPECT_EQ(compute_keep_count(4, kBackfill, kBackfill), 1) << "it pauses for no other backfill";
+  EXPECT_EQ(compute_keep_count(199, kForeground, kForeground), 1);
 }
 
 CpuClaims compute_claims(uint8_t priority, std::initializer_list<std::pair<CoreUse, uint64_t>> other_uses) {

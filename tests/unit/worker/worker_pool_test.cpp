@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "executor_fixture.h"
+#include "task/task_priority.h"
 #include "worker/pool/report_collector.h"
 
 namespace neap {
@@ -465,6 +466,23 @@ TEST_F(WorkerPoolTest, OneShortTaskInterruptsALongOne) {
   submit_script({kSpinForever});
   EXPECT_EQ(wait_for_result(short_task).error, "");
   EXPECT_EQ(executor->get_interrupting_microthreads(program), 0);
+}
+
+TEST_F(WorkerPoolTest, ATaskStartsBesideLongBackfillButNotBesideAnotherTask) {
+  start_pool();
+  const auto submit_with_priority = [this](const script::Step& step, int priority) {
+    open_program();
+    Task task = make_task({step});
+    task.priority = priority;
+    return submit_task(std::move(task));
+  };
+  submit_with_priority(kSpinForever, kMaxBackfillPriority);
+  EXPECT_FALSE(executor->has_capacity());
+  EXPECT_EQ(wait_for_result(submit_with_priority({kEmitProcessId}, kMaxBackfillPriority + 1)).error, "");
+  const TaskId second_task = submit_with_priority(kSpinForever, kMaxBackfillPriority + 1);
+  wait_until([&] { return !executor->is_task_queued(second_task); });
+  const TaskId third_task = submit_with_priority({kEmitProcessId}, UINT8_MAX);
+  EXPECT_FALSE(loop.run_until([&] { return !executor->is_task_queued(third_task); }, 100ms));
 }
 
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {

@@ -105,11 +105,17 @@ void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, 
                           .series = context.create_item<int64_t>(interval_count),
                           .interval_count = interval_count,
                           .duration_s = forecast.duration_s,
-                          .member_index = member_index};
-  const MemberJob job{.member_index = member_index,
-                      .result = result,
-                      .progress = MemberProgress::start_attempt(draw_member(forecast, member_index), {})};
-  context.send(std::get<0>(get_coordinator_slots(context, items, 0, 0)), CoordinatorState{job});
+                          .member_index = member_index,
+                          .rounds_per_exchange = tiling.get_rounds_per_exchange(forecast.steps_per_round)};
+  MemberJob job{.member_index = member_index,
+                .result = result,
+                .progress = MemberProgress::start_attempt(draw_member(forecast, member_index), {})};
+  if (tiling.get_tile_count() == 1) {
+    job.existing_tiles.push_back(0);
+    context.send(get_member_slot(context, items, 0), job);
+  } else {
+    context.send(std::get<0>(get_coordinator_slots(context, items, 0, 0)), CoordinatorState{job});
+  }
 }
 
 }  // namespace
@@ -133,7 +139,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
       round_count * (wet_cell_count * halo_factor * window.step_count * kSequentialUpdateNs * kTaskSlowdown / 1e3 +
                      cells.rows.get_length() * kRowUs));
   write_placeholder(state, placeholder);
-  context.set_anchor_progress(window.end_s / items.duration_s);
+  context.set_anchor_progress(items.compute_anchor_progress(window.end_s));
 
   for (const TileIndex receiver : order.halo_receivers) {
     const double byte_count =
@@ -161,9 +167,35 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   finish_superstep(context, items, tile, superstep, order, packed_halos.size(), report);
 }
 
-void advance_member(neap::Context&, const MemberItems&, uint64_t, neap::Rewrite<Word>, neap::Read<std::byte>,
-                    neap::Accumulate<int64_t>, neap::Read<std::byte>, neap::Read<RainSample>, MemberJob) {
-  throw std::logic_error("a modelled member has a coordinator even if it has only one tile");
+void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,
+                    neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> /*series*/,
+                    neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, MemberJob job) {
+  const Forecast forecast = neap::decode_value<ForecastInput>(forecast_input).forecast;
+  const Box cells = items.tiling.get_cells(0);
+  double wet_cell_count = 0;
+  double update_count = 0;
+  double round_update_count = 0;
+  do {
+    const TimeWindow window = job.progress.plan_next_round(forecast, rain).get_whole_window();
+    wet_cell_count = count_cells_in(cells, list_wet_parts(cells, tile_input, items.member_index, window.end_s));
+    const auto max_depth = static_cast<Depth>(compute_max_depth_m(window.end_s) * kQuantaPerMetre);
+    if (!job.progress.record_round(forecast, window, {.max_depth = max_depth})) {
+      return end_attempt(context, forecast, items, job, true);
+    }
+    job.update_counts.owned += static_cast<uint64_t>(wet_cell_count) * window.step_count;
+    round_update_count =
+        wet_cell_count * window.step_count + cells.rows.get_length() * kRowUs * 1e3 / kSequentialUpdateNs;
+    update_count += round_update_count;
+    context.set_anchor_progress(items.compute_anchor_progress(window.end_s));
+  } while (job.progress.has_more_rounds(forecast) &&
+           update_count + round_update_count / 2 < items.tiling.task_update_count);
+  write_placeholder(state, make_placeholder((wet_cell_count + cells.rows.get_length()) * kStateBytesPerCell,
+                                            update_count * kSequentialUpdateNs * kTaskSlowdown / 1e3));
+  if (job.progress.has_more_rounds(forecast)) {
+    context.send(get_member_slot(context, items, task_index + 1), job);
+  } else {
+    end_attempt(context, forecast, items, job, false);
+  }
 }
 // NOLINTEND(performance-unnecessary-value-param)
 

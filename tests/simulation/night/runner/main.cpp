@@ -145,7 +145,7 @@ void scale_round_parameters(int round_stride) {
   for (Duration* parameter :
        {&parameters::batch_delay_per_mutation, &parameters::max_batch_delay, &parameters::min_preview_gain,
         &parameters::max_token_delay, &parameters::time_slice, &parameters::min_backfill_time,
-        &parameters::replay_stall_time, &parameters::receipt_delay}) {
+        &parameters::backfill_retry_delay, &parameters::replay_stall_time, &parameters::receipt_delay}) {
     *parameter *= round_stride;
   }
   parameters::placement_model.token_cpu_s *= round_stride;
