@@ -26,6 +26,8 @@ class ItemWaiter {
 
   /// The permission is usable, and may be pinned, during this call. `item` is null if it has been freed.
   virtual void handle_permission(Item* item) = 0;
+  /// Ends a wait with an Item::Wait::mobility instead: the item stays in `home`.
+  virtual void handle_referral(ShardId /*home*/) {}
 };
 
 /// The replicated part of a shard's entry for an item, apart from the body, the deltas and parked messages.
@@ -59,6 +61,7 @@ struct Item {
     bool is_upgrade = false;
     /// The waiter would pin the copy held, which is already revoked, so it waits for the next one.
     bool needs_next_copy = false;
+    Mobility mobility = Mobility::kNone;
   };
 
   /// Whether another shard may still use the shared permission.

@@ -34,6 +34,22 @@ struct PermissionRequest {
   bool operator==(const PermissionRequest&) const = default;
 };
 
+/// Where the frame that waits for an item may be sent instead; see contention_tracker.h.
+enum class Mobility : uint8_t { kNone, kLowerShard, kAnyShard };
+
+/// A request that the owner may answer with an ItemReferral.
+struct MobileRequest {
+  Permission permission = Permission::kRead;
+  Mobility mobility = Mobility::kNone;
+};
+
+/// The item is contended, and stays in `home` or is on its way there. The request for `permission` has ended.
+struct ItemReferral {
+  ItemId item;
+  Permission permission = Permission::kRead;
+  ShardId home = kNoShard;
+};
+
 /// A request, or a payload of the layer above, on its way to the item's owner.
 struct OwnerMessage {
   ItemId item;
@@ -41,7 +57,7 @@ struct OwnerMessage {
   bool is_forwarded = false;
   /// The directory holds the message until it knows of this many moves, since older owners have already been tried.
   uint64_t min_move_count = 0;
-  std::variant<Permission, Message> content;
+  std::variant<Permission, Message, MobileRequest> content;
 };
 
 /// "The sender owns the item": a registration for the directory, a hint for any other shard.
@@ -115,8 +131,8 @@ struct SalvagedItem {
 /// No further SalvagedItem follows.
 struct SalvageEnd {};
 
-using ItemMessage =
-    std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
-                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest, ReleasedMarks, CacheableGrant>;
+using ItemMessage = std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
+                                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest, ReleasedMarks,
+                                 CacheableGrant, ItemReferral>;
 
 }  // namespace neap

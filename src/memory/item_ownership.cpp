@@ -2,8 +2,19 @@
 
 #include "base/assert.h"
 #include "base/injected_defect.h"
+#include "neap/detail/array_signature.h"
 
 namespace neap {
+namespace {
+
+/// Returns whether the owner answers a request for a delta permission with the item. A catalog shard keeps no deltas,
+/// and only a shard with the body can refuse a delta to an array with a header.
+bool is_delta_unshareable(const Item& item, const Shard& owner) {
+  return item.id.kind == ItemKind::kNamed &&
+         (owner.get_kind() == ShardKind::kCatalog || item.body.as_string_view().starts_with(internal::kArraySignature));
+}
+
+}  // namespace
 
 void ItemOwnership::serve_queue(Item& item) {
   while (serve_next_request(item)) {
@@ -30,7 +41,10 @@ bool ItemOwnership::serve_next_request(Item& item) {
     return false;
   }
   PermissionRequest request = state.queue.front();
-  if (rounds_.should_move_to_root(item, request)) {
+  if (is_delta(request.permission) && request.requester != context_.shard_id &&
+      is_delta_unshareable(item, context_.shard)) {
+    request.permission = Permission::kWrite;
+  } else if (rounds_.should_move_to_root(item, request)) {
     request.permission = Permission::kWrite;
     context_.services.platform.reach_fault_point("ownership.moved_to_root");
   } else if (rounds_.should_move_to_sole_user(item, request)) {
@@ -46,6 +60,7 @@ bool ItemOwnership::serve_next_request(Item& item) {
       rounds_.push_copies(item);
     } else if (is_delta(request.permission)) {
       rounds_.record_delta_phase(item.id);
+      router_.get_contention().record_change(item.id);
     }
   }
   state.queue.erase(state.queue.begin());
@@ -54,6 +69,11 @@ bool ItemOwnership::serve_next_request(Item& item) {
   if (request.requester == context_.shard_id) {
     item.requested_permissions &= ~get_permission_bit(request.permission);
     access_.wake_waiters(item, request.permission);
+    // The item may have come for a delta, and would otherwise leave again unused.
+    if (request.permission == Permission::kWrite && item.id.kind == ItemKind::kNamed && !item.waits.empty() &&
+        is_delta(item.waits.front().permission)) {
+      access_.wake_waiters(item, item.waits.front().permission);
+    }
   } else if (request.permission == Permission::kWrite) {
     transfer_ownership(item, request.requester);
   } else {
@@ -127,6 +147,7 @@ void ItemOwnership::handle_message(ShardId sender, OwnershipTransfer& transfer) 
   state.marks = std::move(transfer.marks);
   item.body = std::move(transfer.body);
   NEAP_DEFECT_FALSIFIES("wrong_moved_item", item.body);
+  router_.get_contention().record_arrival(item.id, transfer.move_count, transfer.queue.size());
   // The local writer goes first, or the item could leave again unused.
   state.queue.insert(state.queue.begin(), transfer.queue.begin(), transfer.queue.end());
   state.queue.insert(state.queue.begin(), {context_.shard_id, Permission::kWrite});

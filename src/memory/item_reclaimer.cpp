@@ -41,6 +41,10 @@ void ItemReclaimer::forget_lost_shards() {
   const auto is_lost = [&view](ShardId shard) { return view.is_shard_lost(shard); };
   for (const ItemId& id : entries_.list_ids()) {
     Item& item = entries_.insert_item(id);
+    // A holder of deltas is durable, so only a recovery loses it. The salvage then reports the item as lost.
+    if (is_delta(item.state.shared_permission.value_or(Permission::kRead))) {
+      continue;
+    }
     if (std::erase_if(item.state.holders, is_lost) + std::erase_if(item.state.awaited_releases, is_lost) > 0) {
       entries_.mark_changed(item, ItemTable::kState);
       entries_.schedule_item(item);

@@ -5,16 +5,32 @@ namespace {
 
 constexpr size_t kMaxHintCount = 65536;
 
+bool needs_request(const Item& item, Permission permission) {
+  const bool is_held = !item.state.is_owned && item.state.shared_permission == permission;
+  return !is_held && !item.is_freed && (item.requested_permissions & get_permission_bit(permission)) == 0;
+}
+
+/// Returns whether a frame in `requester` follows a referral to `home`.
+bool accepts_referral(const ItemId& id, bool is_owner, Mobility mobility, ShardId requester, ShardId home) {
+  if (home <= kCatalogShardCount || home == requester || mobility == Mobility::kNone) {
+    return false;
+  }
+  // Of two shards that take turns with the item, exactly one gives way. The order differs between items, so their
+  // homes do.
+  const auto compute_rank = [&id](ShardId shard) { return derive_uid({id.low, id.index}, shard).low; };
+  return mobility == Mobility::kLowerShard ? home < requester
+                                           : !is_owner || compute_rank(home) < compute_rank(requester);
+}
+
 }  // namespace
 
 void ItemRouter::send_to_owner(const ItemId& id, Message payload) {
   send_routed({.item = id, .origin = context_.shard_id, .content = std::move(payload)});
 }
 
-void ItemRouter::request_permission(Item& item, Permission permission) {
+void ItemRouter::request_permission(Item& item, Permission permission, Mobility mobility) {
   const ItemState& state = item.state;
-  const bool is_held = !state.is_owned && state.shared_permission == permission;
-  if (is_held || item.is_freed || (item.requested_permissions & get_permission_bit(permission)) != 0) {
+  if (!needs_request(item, permission)) {
     return;
   }
   item.requested_permissions |= get_permission_bit(permission);
@@ -23,11 +39,67 @@ void ItemRouter::request_permission(Item& item, Permission permission) {
   }
   const bool is_hot = !state.is_owned && permission != Permission::kWrite && !is_shared_item(item.id) &&
                       (!state.queue.empty() || tree_.is_predicted_hot(item.id));
-  if (!is_hot || !send_to_relay(item.id, {context_.shard_id, permission})) {
+  if (mobility != Mobility::kNone) {
+    send_routed({.item = item.id, .origin = context_.shard_id, .content = MobileRequest{permission, mobility}});
+  } else if (!is_hot || !send_to_relay(item.id, {context_.shard_id, permission})) {
     send_routed({.item = item.id, .origin = context_.shard_id, .content = permission});
   }
   context_.services.platform.reach_fault_point(permission == Permission::kWrite ? "ownership.requested"
                                                                                 : "permission.requested");
+}
+
+Mobility ItemRouter::refer_waiters(Item& item) {
+  Mobility mobility = item.waits.empty() ? Mobility::kNone : Mobility::kAnyShard;
+  for (auto wait = item.waits.begin(); wait != item.waits.end() && mobility != Mobility::kNone; ++wait) {
+    mobility = std::min(mobility, wait->mobility);
+  }
+  const ShardId home = mobility == Mobility::kNone ? kNoShard : contention_.find_home(item.id);
+  while (accepts_referral(item.id, item.state.is_owned, mobility, context_.shard_id, home)) {
+    // A waiter may remove other waits, so no iterator survives a call.
+    const auto wait = std::ranges::find_if(item.waits, [&](const Item::Wait& candidate) {
+      return candidate.mobility >= mobility && needs_request(item, candidate.permission);
+    });
+    if (wait == item.waits.end()) {
+      break;
+    }
+    ItemWaiter* waiter = wait->waiter;
+    item.waits.erase(wait);
+    waiter->handle_referral(home);
+  }
+  return mobility;
+}
+
+bool ItemRouter::refer_request(const Item& item, ShardId requester, const MobileRequest& request) {
+  const auto requests = item.state.queue | std::views::reverse;
+  const auto last_write = std::ranges::find(requests, Permission::kWrite, &PermissionRequest::permission);
+  ItemReferral referral{item.id, request.permission,
+                        last_write == requests.end() ? context_.shard_id : last_write->requester};
+  if (!accepts_referral(item.id, requester == context_.shard_id, request.mobility, requester, referral.home) ||
+      !contention_.is_contended(item.id, item.state.queue.size())) {
+    return false;
+  }
+  contention_.record_sent_referral();
+  if (requester == context_.shard_id) {
+    handle_message(requester, referral);
+  } else {
+    context_.host.send_item_message(requester, referral);
+  }
+  context_.services.platform.reach_fault_point("referral.sent");
+  return true;
+}
+
+void ItemRouter::handle_message(ShardId sender, ItemReferral& referral) {
+  Item* item = entries_.find_item(referral.item);
+  if (item == nullptr) {
+    return;
+  }
+  item->requested_permissions &= ~get_permission_bit(referral.permission);
+  // The item may have overtaken the referral of a former owner.
+  if (!item->state.is_owned || sender == context_.shard_id) {
+    contention_.set_home(item->id, referral.home);
+  }
+  entries_.schedule_item(*item);
+  context_.services.platform.reach_fault_point("referral.received");
 }
 
 void ItemRouter::count_request(const ItemId& id, std::string_view name) {
@@ -99,7 +171,12 @@ void ItemRouter::accept_message(Item& item, const OwnerMessage& message) {
   if (message.origin != context_.shard_id) {
     count_request(item.id);
   }
-  if (const auto* permission = std::get_if<Permission>(&message.content)) {
+  const auto* mobile = std::get_if<MobileRequest>(&message.content);
+  if (mobile != nullptr && refer_request(item, message.origin, *mobile)) {
+    return;
+  }
+  if (const Permission* permission =
+          mobile != nullptr ? &mobile->permission : std::get_if<Permission>(&message.content)) {
     if (const PermissionRequest request{message.origin, *permission}; !redirect_request(item, request)) {
       entries_.queue_request(item, request);
     }

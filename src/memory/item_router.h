@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "memory/contention_tracker.h"
 #include "memory/item_entries.h"
 #include "memory/permission_tree.h"
 
@@ -15,8 +16,11 @@ class ItemRouter {
 
   void send_to_owner(const ItemId& id, Message payload);
   /// Starts to obtain `permission`, unless a request is under way.
-  void request_permission(Item& item, Permission permission);
-  /// At the owner: queues or redirects a request, or delivers a payload.
+  void request_permission(Item& item, Permission permission, Mobility mobility = Mobility::kNone);
+  /// Ends the waits for `item` that follow a recent referral, and returns the least mobility of the others.
+  Mobility refer_waiters(Item& item);
+  ContentionTracker& get_contention() { return contention_; }
+  /// At the owner: queues, redirects or refers a request, or delivers a payload.
   void accept_message(Item& item, const OwnerMessage& message);
   /// Counts a request towards the site's hot items.
   void count_request(const ItemId& id, std::string_view name = {});
@@ -34,6 +38,7 @@ class ItemRouter {
   void handle_message(ShardId sender, RelayRequest& relayed);
   void handle_message(ShardId sender, OwnerNotice& notice);
   void handle_message(ShardId sender, FreeNotice& notice);
+  void handle_message(ShardId sender, ItemReferral& referral);
 
  private:
   void send_routed(OwnerMessage message);
@@ -43,10 +48,13 @@ class ItemRouter {
   bool send_to_relay(const ItemId& id, const PermissionRequest& request);
   /// At the owner: passes `request` to a relay if the item is hot, and returns whether it did.
   bool redirect_request(const Item& item, const PermissionRequest& request);
+  /// At the owner: answers `request` with an ItemReferral if the item is contended, and returns whether it did.
+  bool refer_request(const Item& item, ShardId requester, const MobileRequest& request);
 
   const ItemSpaceContext& context_;
   ItemEntries& entries_;
   PermissionTree& tree_;
+  ContentionTracker contention_{context_.services.platform.loop};
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;
 };
 

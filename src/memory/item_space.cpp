@@ -83,9 +83,10 @@ void ItemSpace::serve_item(Item& item) {
     item.waits.pop_front();
     waiter->handle_permission(nullptr);
   }
+  const Mobility mobility = router_.refer_waiters(item);
   for (const Item::Wait& wait : item.waits) {
     if (!wait.is_upgrade && (!wait.needs_existence || !item.state.is_owned || item.state.value.exists)) {
-      router_.request_permission(item, wait.permission);
+      router_.request_permission(item, wait.permission, mobility);
     }
   }
   for (size_t index = 0; !item.state.is_owned && index < item.state.queue.size(); ++index) {

@@ -5,7 +5,11 @@
 //   - the shared permission is granted at once;
 //   - any other first revokes the holders; their releases bring back depth marks and deltas;
 //   - a write permission is ownership: the item moves to the requester, together with the rest of the queue.
-// So no copy outlives its value, and a read sees every committed delta.
+// So no copy outlives its value, and a read sees every committed delta. The owner of a contended item may instead refer
+// the requester's frames to it; see contention_tracker.h.
+//
+// Of the delta permissions, a named item has only those for accumulations, since depths do not order the range writes
+// of different programs. Only durable work shards grant and hold them, so a delta is saved with its frame's commit.
 //
 // A holder can grant its permission in turn, as a relay. It then revokes its own holders and merges their releases
 // before it sends its own. An owner with many holders of a private item redirects further requests to each requester's
@@ -54,6 +58,7 @@ class ItemSpace {
   ItemEvictor& get_evictor() { return evictor_; }
   ItemReclaimer& get_reclaimer() { return reclaimer_; }
   ItemSalvager& get_salvager() { return salvager_; }
+  ContentionTracker& get_contention() { return router_.get_contention(); }
 
   // What the layers above may call of the other parts, which state the contracts.
 
@@ -90,7 +95,9 @@ class ItemSpace {
 
   ShardId find_directory(const ItemId& id) const { return context_.host.find_directory(id); }
   bool is_directory(const ItemId& id) const { return context_.is_directory(id); }
-  void request_permission(Item& item, Permission permission) { router_.request_permission(item, permission); }
+  void request_permission(Item& item, Permission permission, Mobility mobility = Mobility::kNone) {
+    router_.request_permission(item, permission, mobility);
+  }
   void send_to_owner(const ItemId& id, Message payload) { router_.send_to_owner(id, std::move(payload)); }
   void count_request(const ItemId& id, std::string_view name) { router_.count_request(id, name); }
   ShardId get_probable_owner(const ItemId& id) { return router_.get_probable_owner(id); }

@@ -1,5 +1,7 @@
 #include "memory/observed_versions.h"
 
+#include "base/injected_defect.h"
+
 namespace neap {
 
 void ObservedVersions::add_item(ItemSpace& space, Item& item, const abi::Access& access) {
@@ -23,8 +25,11 @@ bool ObservedVersions::are_current() const {
     const Entry& entry = id_and_entry.second;
     const Item& item = *entry.item;
     // No shard can change the value until this one has released its copy.
-    return (item.state.is_owned || item.state.shared_permission == Permission::kRead) && item.deltas.empty() &&
-           get_version(item) == entry.version;
+    const bool is_readable = item.state.shared_permission
+                                 ? item.state.shared_permission == Permission::kRead ||
+                                       (item.state.is_owned && NEAP_HAS_DEFECT("ignored_delta_holders"))
+                                 : item.state.is_owned;
+    return is_readable && item.deltas.empty() && get_version(item) == entry.version;
   });
 }
 

@@ -20,6 +20,7 @@ class ObservedVersions {
   void add_item(ItemSpace& space, Item& item, const abi::Access& access);
   void clear();
   bool empty() const { return entries_.empty(); }
+  bool contains(const ItemId& id) const { return entries_.contains(id); }
   /// Returns whether this shard can prove, without a message, that all versions are the latest ones right now.
   bool are_current() const;
   void add_to_history(ConflictHistory& history) const;

@@ -280,7 +280,7 @@ void PermissionSharing::handle_message(ShardId sender, PermissionRelease& releas
   const Permission permission = state.shared_permission.value_or(Permission::kRead);
   merge_marks(*item, release.marks);
   bool is_value_undefined = false;
-  if (!release.deltas.empty() && NEAP_HAS_DEFECT("lost_operands")) {
+  if (!release.deltas.empty() && NEAP_HAS_DEFECT(is_shared_item(item->id) ? "lost_named_deltas" : "lost_operands")) {
     release.deltas = {};
   }
   if (const auto race = item->deltas.merge_set(release.deltas, permission)) {

@@ -91,7 +91,8 @@ void RoundOptimizer::record_delta_grant(const Item& item) {
 }
 
 void RoundOptimizer::record_release(const Item& item, Permission permission) {
-  if (permission != Permission::kRead) {
+  // The space of shared items serves all programs, so it has no rounds.
+  if (permission != Permission::kRead && !is_shared_item(item.id)) {
     round_predictor_.record_delta_release(item.id, item.state.value.version,
                                           is_idle_ || item.idle_count_at_use != idle_count_);
   }

@@ -19,12 +19,13 @@ constexpr uint32_t kMaxDoublingCount = 20;
 /// A deadlock lasts until a timeout, so a frame risks one only if pinning its history has failed this often.
 constexpr uint32_t kMinStaleCountForUnorderedWaits = 3;
 constexpr Duration kUnorderedWaitTimePerStaleRun = 2ms;
+constexpr uint64_t kMaxUncontendedMoveCount = 2;
 
 Permission get_permission(const abi::Access& access) {
-  if (is_delta(access.mode) && !is_shared_item(access.item)) {
+  if (is_accumulation(access.mode) || (is_delta(access.mode) && !is_shared_item(access.item))) {
     return access.mode;
   }
-  // Depths order deltas only within one program, so the deltas of a named item are applied by its owner.
+  // Depths order range writes only within one program, so those of a named item are applied by its owner.
   return is_delta(access.mode) || is_write(access.mode) ? Permission::kWrite : Permission::kRead;
 }
 
@@ -110,6 +111,17 @@ bool Transaction::needs_pin(const Step& step) const {
          (phase_ == Phase::kUndeclared && history_.stale_count > 0 && is_named_read(step.access));
 }
 
+abi::Access Transaction::get_mobility_access(const Step& step) const {
+  const abi::Access& access = step.access;
+  return access.mode == AccessMode::kWrite && (step.is_from_history || observed_versions_.contains(access.item))
+             ? abi::Access{access.item, AccessMode::kCommutativeWrite}
+             : access;
+}
+
+Mobility Transaction::get_mobility(const Step& step) const {
+  return get_mobility_ ? get_mobility_(get_mobility_access(step)) : Mobility::kNone;
+}
+
 Transaction::Status Transaction::acquire_declared(std::span<const abi::Access> accesses) {
   for (const abi::Access& access : accesses) {
     if (is_delta(access.mode)) {
@@ -118,7 +130,7 @@ Transaction::Status Transaction::acquire_declared(std::span<const abi::Access> a
       }
       ItemSpace& space = get_space(access.item);
       if (Item& item = space.get_item(access.item); !item.state.is_owned) {
-        space.request_permission(item, get_permission(access));
+        space.request_permission(item, get_permission(access), get_mobility({access}));
       }
       continue;
     }
@@ -157,7 +169,10 @@ Transaction::Status Transaction::commit_result(const TaskResult& result) {
   }
   for (const ItemDelta& delta : result.deltas) {
     if (steps_.empty() || steps_.back().access.item != delta.item) {
-      steps_.push_back({.access = {delta.item, delta.mode}, .is_pinned_last = !is_shared_item(delta.item)});
+      // What the task has seen of a named item stays current until its delta applies only at the owner.
+      const bool needs_ownership = observed_versions_.contains(delta.item) || pins_.find_pin(delta.item) != nullptr;
+      const AccessMode mode = is_shared_item(delta.item) && needs_ownership ? AccessMode::kWrite : delta.mode;
+      steps_.push_back({.access = {delta.item, mode}, .is_pinned_last = !is_shared_item(delta.item)});
     }
   }
   changes_named_item_ =
@@ -228,7 +243,8 @@ bool Transaction::has_all_commutative_pins() const {
 }
 
 void Transaction::prefetch_items() {
-  for (const auto& [access, is_from_history, is_pinned_last] : std::span(steps_).subspan(next_step_ + 1)) {
+  for (const Step& step : std::span(steps_).subspan(next_step_ + 1)) {
+    const abi::Access& access = step.access;
     ItemSpace& space = get_space(access.item);
     Item& item = space.get_item(access.item);
     if (access.item.kind == ItemKind::kElement) {
@@ -237,7 +253,7 @@ void Transaction::prefetch_items() {
     }
     if (pins_.find_pin(access.item) == nullptr &&
         !space.try_permission(item, get_permission(access), get_range(access))) {
-      space.request_permission(item, get_permission(access));
+      space.request_permission(item, get_permission(access), get_mobility(step));
     }
   }
 }
@@ -297,6 +313,7 @@ bool Transaction::try_step(Item& item) {
   }
   start_wait_timer(step.access);
   wait.needs_next_copy = needs_new_pin && wait.permission == Permission::kRead && item.state.is_revoked;
+  wait.mobility = wait.is_upgrade ? Mobility::kNone : get_mobility(step);
   awaited_item_ = &item;
   space.add_waiter(item, wait);
   return false;
@@ -345,6 +362,12 @@ void Transaction::handle_permission(Item* item) {
   if (status != Status::kWaiting) {
     on_finished_(status);
   }
+}
+
+void Transaction::handle_referral(ShardId home) {
+  awaited_item_ = nullptr;
+  home_ = home;
+  on_finished_(Status::kReferred);
 }
 
 Transaction::Status Transaction::perform_step(Item* item) {
@@ -601,6 +624,7 @@ Transaction::Status Transaction::apply_result() {
     Item& item = write.is_created ? space.create_item(write.item) : space.get_item(write.item);
     select_writer(write, &FusedAnchor::last_depth_offset);
     record_access(item, {write.item, write.mode});
+    count_change(item, write.mode);
     if (write.is_freed || (write.body && !(item.state.value.exists && NEAP_HAS_DEFECT("lost_write")))) {
       space.set_value(item, write.is_freed ? std::nullopt : write.body);
     }
@@ -613,6 +637,7 @@ Transaction::Status Transaction::apply_result() {
     Item& item = space.get_item(delta.item);
     select_call(delta.origin);
     record_access(item, get_access(delta));
+    count_change(item, delta.mode);
     space.add_delta(item, delta, accessor_);
   }
   for (const FusedRead& read : result_->fusion.reads) {
@@ -673,6 +698,15 @@ bool Transaction::needs_marks(const ItemId& id) const {
 void Transaction::record_access(Item& item, const abi::Access& access) {
   if (needs_marks(item.id)) {
     get_space(item.id).record_access(item, memory_.program_tag, access, accessor_);
+  }
+}
+
+void Transaction::count_change(const Item& item, AccessMode mode) {
+  // Most items with plain writes are moved once or twice by the scheduler, and never contended.
+  if (item.state.is_owned && !item.has_remote_holders() &&
+      (mode != AccessMode::kWrite || item.id.kind == ItemKind::kNamed ||
+       item.state.move_count > kMaxUncontendedMoveCount)) {
+    has_changed_saturated_item_ |= get_space(item.id).get_contention().record_change(item.id) && !is_accumulation(mode);
   }
 }
 

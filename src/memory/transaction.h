@@ -49,10 +49,18 @@ class Transaction : private ItemWaiter {
  public:
   enum class Status : uint8_t {
     kDone,
-    kWaiting,  ///< `on_finished` will report the outcome.
-    kFailed,   ///< The program is at fault; see get_error().
-    kStale,    ///< Another frame has changed an item that this one used, so it must run again.
+    kWaiting,   ///< `on_finished` will report the outcome.
+    kFailed,    ///< The program is at fault; see get_error().
+    kStale,     ///< Another frame has changed an item that this one used, so it must run again.
+    kReferred,  ///< The frame is to run in another shard; see get_referral().
   };
+
+  struct ReferredAccess {
+    abi::Access access;
+    ShardId home = kNoShard;
+  };
+
+  using MobilitySource = absl::AnyInvocable<Mobility(const abi::Access&) const>;
 
   Transaction(const ProgramMemory& memory, const Accessor& accessor, absl::AnyInvocable<void(Status)> on_finished,
               ConflictHistory history = {});
@@ -99,6 +107,13 @@ class Transaction : private ItemWaiter {
   /// After kStale: returns the history for the frame's next run.
   ConflictHistory take_history();
 
+  /// `source` is asked before each wait. Without one, the transaction is never referred.
+  void set_mobility_source(MobilitySource source) { get_mobility_ = std::move(source); }
+  /// After kReferred.
+  ReferredAccess get_referral() const { return {get_mobility_access(steps_[next_step_]), home_}; }
+  /// After the commit; see ContentionTracker::record_change().
+  bool has_changed_saturated_item() const { return has_changed_saturated_item_; }
+
   /// `handler` is called once commit_result() has all permissions, before it applies the result.
   void set_commit_handler(Callback handler) { on_commit_ = std::move(handler); }
   /// `is_current` is called at that moment too. If it returns false, the commit is kStale.
@@ -115,6 +130,9 @@ class Transaction : private ItemWaiter {
 
   EventLoop& get_loop() const { return memory_.shared_items.get_platform().loop; }
   bool needs_pin(const Step& step) const;
+  /// Returns the access of `step` in a mode that shows whether it is concurrent.
+  abi::Access get_mobility_access(const Step& step) const;
+  Mobility get_mobility(const Step& step) const;
   ItemSpace& get_space(const ItemId& id) const;
   /// Adds the steps that `deferred_reads_` need to those of the commit.
   void add_deferred_read_steps();
@@ -140,6 +158,7 @@ class Transaction : private ItemWaiter {
   /// asks for those whose copies are gone again.
   void read_named_items();
   void handle_permission(Item* item) override;
+  void handle_referral(ShardId home) override;
   Duration compute_wait_timeout() const;
   /// Calls `handler` once `timeout` has passed and a pin is contended.
   void start_pin_timer(Timer& timer, Duration timeout, void (Transaction::*handler)());
@@ -155,6 +174,8 @@ class Transaction : private ItemWaiter {
   bool check_delta(const ItemDelta& delta);
   bool needs_marks(const ItemId& id) const;
   void record_access(Item& item, const abi::Access& access);
+  /// Counts a write or a delta in `mode` towards the contention for `item`.
+  void count_change(const Item& item, AccessMode mode);
   /// Makes `accessor_` the call of a fused task that `origin` names.
   void select_call(const CallOrigin& origin);
   /// The same for the first or the last call that has made `write`, if the task fuses keyed frames.
@@ -171,6 +192,8 @@ class Transaction : private ItemWaiter {
   absl::AnyInvocable<void(Status)> on_finished_;
   Callback on_commit_;
   absl::AnyInvocable<bool()> commit_condition_;
+  MobilitySource get_mobility_;
+  ShardId home_ = kNoShard;
   Phase phase_ = Phase::kDeclared;
   std::vector<Step> steps_;
   size_t next_step_ = 0;
@@ -196,6 +219,7 @@ class Transaction : private ItemWaiter {
   bool changes_named_item_ = false;  ///< Whether `result_` does.
   std::string error_;
   bool has_read_named_item_ = false;
+  bool has_changed_saturated_item_ = false;
 };
 
 }  // namespace neap

@@ -39,6 +39,7 @@ bool add_parameter(std::string_view name, Value& value, std::type_identity_t<Val
 #include "parameters/body_store.h"
 #include "parameters/checkpoints.h"
 #include "parameters/churn.h"
+#include "parameters/contention.h"
 #include "parameters/execution.h"
 #include "parameters/lineage.h"
 #include "parameters/membership.h"

@@ -22,7 +22,8 @@ bool is_in_group(const FrameRunner& runner, const std::optional<ShareGroup>& gro
 bool LocalParts::is_plannable(const FrameRunner& runner) const {
   // An active backup has the anchors already, so a leaver hands over its whole shard instead.
   const bool awaits_swap = dispatcher_.is_evacuating() && has_active_backup(runner.get_link().get_id());
-  return !awaits_swap && !runner.get_link().has_failed() && !is_dormant(runner, platform_.loop.get_time());
+  return !awaits_swap && !runner.get_link().has_failed() && !is_dormant(runner, platform_.loop.get_time()) &&
+         (dispatcher_.is_evacuating() || !runner.get_contention_policy().retains_anchors());
 }
 
 std::vector<FrameRunner*> LocalParts::list_runners(const AttemptId& attempt) const {

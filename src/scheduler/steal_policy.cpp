@@ -118,7 +118,7 @@ bool share_updates(FrameRunner& runner, const StealRequest& request, uint32_t wo
   if (estimate_run_time(runner, graph.get_ready_queue().get_updates().size()) < kMinBacklogTime * worker_count) {
     return false;
   }
-  const std::vector<Frame*> share = graph.take_update_share();
+  const std::vector<Frame*> share = runner.take_update_share();
   if (!share.empty()) {
     runner.give_frames(get_receiver(runner, request), share);
   }

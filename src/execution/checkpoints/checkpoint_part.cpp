@@ -37,6 +37,7 @@ class ShardTranslator {
   void translate_value(RelayRequest& relayed) const { translate_value(relayed.request); }
   void translate_value(PermissionGrant& grant) const { translate_values(grant.owner, grant.body_sources.shards); }
   void translate_value(CacheableGrant& cacheable) const { translate_value(cacheable.grant); }
+  void translate_value(ItemReferral& referral) const { translate_value(referral.home); }
   void translate_value(KeyedSlotToken& token) const { translate_value(token.neighbour_shard); }
   void translate_value(MovedAnchor& anchor) const { translate_value(anchor.neighbour_shards); }
 

@@ -106,6 +106,7 @@ void FrameRunner::record_run_time(const Run& run) {
   } else if (!run.is_fused) {
     graph_.get_read_router().record_task(run.frame.header.spec, run.declared_items, frame_time);
   }
+  contention_.record_result(run.frame, result, run.declared_items, run.requested_items);
   fusion_.record_result(run.frame, result, run.has_requested_access, link_.get_platform().loop.get_time());
   if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&
       result.deltas.empty() && !(run.has_requested_access && is_batchable(run.frame.header))) {
@@ -235,6 +236,7 @@ void FrameRunner::commit_run(Run& run) {
       link_.fail_program("it runs commands, or its module was built with the SDK of 0.1.0");
     }
   }
+  contention_.record_commit(run.frame, run.transaction);
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }

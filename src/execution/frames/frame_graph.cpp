@@ -24,8 +24,7 @@ size_t estimate_message_bytes(const Frame& frame) {
 
 /// Returns the item at whose owner a new frame runs, if there is one.
 std::optional<ItemId> select_anchor(const FrameSpec& spec, bool is_update, const TradeOffs& trade_offs) {
-  // Catalog shards run no frames, so a named item comes to its update like to any other writer.
-  if (is_update && !is_shared_item(spec.accesses.front().item)) {
+  if (is_update) {
     return spec.accesses.front().item;
   }
   if (!trade_offs.moves_frames_to_items) {
@@ -202,7 +201,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
       header.kind = FrameKind::kUpdate;
       header.anchor = *anchor;
     }
-    if (anchor && header.spec.slot_count == 0) {
+    if (anchor && !is_shared_item(*anchor) && header.spec.slot_count == 0) {
       send_to_anchor(*anchor, ReadyFrame{std::move(header)});
     } else {
       add_frame(std::move(header), {});
@@ -475,7 +474,7 @@ void FrameGraph::send_free(const Frame& frame, const ItemId& item) {
 
 bool FrameGraph::forward_update(Frame& frame) {
   const ItemId anchor = frame.header.anchor;
-  if (frame.header.kind != FrameKind::kUpdate || items_.is_owned(anchor)) {
+  if (frame.header.kind != FrameKind::kUpdate || is_shared_item(anchor) || items_.is_owned(anchor)) {
     return false;
   }
   ReadyFrame update{frame.header, std::move(frame.slots)};
@@ -506,8 +505,11 @@ void FrameGraph::convert_to_update(Frame& frame, const abi::Access& write) {
   platform_.reach_fault_point("update.converted");
 }
 
-std::vector<Frame*> FrameGraph::take_update_share() {
-  return ready_queue_.get_updates().take_share(platform_, [this](const ItemId& id) {
+std::vector<Frame*> FrameGraph::take_update_share(ItemSpace& shared_items) {
+  return ready_queue_.get_updates().take_share(platform_, [&](const ItemId& id) {
+    if (is_shared_item(id)) {
+      return !shared_items.is_owned(id) || !shared_items.get_contention().is_contended(id, 0);
+    }
     const Item* item = items_.find_item(id);
     return items_.is_owned(id) && (item == nullptr || (!item->is_write_pinned && item->waits.empty()));
   });

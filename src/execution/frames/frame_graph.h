@@ -56,8 +56,9 @@ class FrameGraph : private ItemSpaceHost {
   bool forward_reader(Frame& frame);
   /// Turns a continuation frame into an update that declares `write`, and sends it to the owner of that item.
   void convert_to_update(Frame& frame, const abi::Access& write);
-  /// Takes from the ready queue the updates of up to half of the items that have any, for send_frames().
-  std::vector<Frame*> take_update_share();
+  /// Takes from the ready queue the updates of up to half of the items that have any, for send_frames(). Those of
+  /// a contended item of `shared_items` stay.
+  std::vector<Frame*> take_update_share(ItemSpace& shared_items);
   /// Moves frames that were taken from the ready queue to `receiver`, after the items that they write.
   void send_frames(ShardId receiver, std::span<Frame* const> frames);
   /// Moves anchors to `receiver`, with their waiting and their ready frames.

@@ -43,7 +43,11 @@ FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
             runner.dispatcher_.request_dispatch();
             runner.advance_run(*this, status);
           },
-          frame.conflicts ? *frame.conflicts : ConflictHistory()) {}
+          frame.conflicts ? *frame.conflicts : ConflictHistory()) {
+  transaction.set_mobility_source([this, &runner](const abi::Access& access) {
+    return runner.contention_.get_mobility(frame, access, stage != Stage::kAcquiring);
+  });
+}
 
 FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
                          RequiredAudits& required_audits, ItemSpace& shared_items,
@@ -360,7 +364,8 @@ void FrameRunner::take_back_task(TaskId task) {
 }
 
 void FrameRunner::advance_run(Run& run, Status status) {
-  fetching_count_ -= std::exchange(run.is_fetching, false) ? 1 : 0;
+  const bool has_waited = std::exchange(run.is_fetching, false);
+  fetching_count_ -= has_waited ? 1 : 0;
   split_blocker_count_ -= std::exchange(run.blocks_splits, false) ? 1 : 0;
   if (status == Status::kWaiting) {
     run.blocks_splits =
@@ -384,6 +389,8 @@ void FrameRunner::advance_run(Run& run, Status status) {
     link_.get_platform().reach_fault_point("run.stale");
     cancel_run(run);
     dispatcher_.request_dispatch();
+  } else if (status == Status::kReferred) {
+    follow_referral(run);
   } else if (status == Status::kFailed) {
     if (run.is_fused) {
       fusion_.record_failure();
@@ -404,7 +411,11 @@ void FrameRunner::advance_run(Run& run, Status status) {
   } else if (run.stage == Stage::kSuspended) {
     run.stage = Stage::kRunning;
     run.resume_time = link_.get_platform().loop.get_time();
-    dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));
+    const ItemSnapshot& snapshot = run.requested_items.emplace_back(run.transaction.take_snapshots().at(0));
+    if (has_waited) {
+      run.token_prefetcher.prefetch_items(run.frame, snapshot, graph_.get_items(), link_);
+    }
+    dispatcher_.resume_task(*this, run.id, snapshot);
   } else {
     commit_run(run);
   }

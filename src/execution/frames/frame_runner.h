@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "execution/damage_handler.h"
+#include "execution/frames/contention_policy.h"
 #include "execution/frames/fan_out_budget.h"
 #include "execution/frames/frame_graph.h"
 #include "execution/frames/fusion_planner.h"
@@ -15,6 +16,7 @@
 #include "execution/frames/name_registrar.h"
 #include "execution/frames/program_opener.h"
 #include "execution/frames/speculator.h"
+#include "execution/frames/token_prefetcher.h"
 #include "execution/lineage/lineage_log.h"
 #include "execution/sampling/audit_sampler.h"
 #include "execution/sampling/required_audits.h"
@@ -71,6 +73,8 @@ class FrameRunner {
   void release_runnable_runs();
   /// Moves frames that were taken from the ready queue to `receiver`.
   void give_frames(ShardId receiver, std::span<Frame* const> frames);
+  /// See FrameGraph::take_update_share().
+  std::vector<Frame*> take_update_share() { return graph_.take_update_share(memory_.shared_items); }
   void give_anchors(ShardId receiver, std::span<const ItemId> anchors);
   /// Starts to fetch the module and `inputs`. Returns whether they, and those of earlier calls, have arrived.
   bool prefetch_inputs(std::span<const ItemId> inputs);
@@ -100,7 +104,10 @@ class FrameRunner {
     return microthread < peak_run_times_.size() ? peak_run_times_[microthread] : Duration();
   }
   /// Returns the backlog time below which the ready frames finish sooner here than if some moved to other sites.
-  Duration get_sharing_cost(TimePoint now) const { return fusion_.get_sharing_cost(now); }
+  Duration get_sharing_cost(TimePoint now) const {
+    return contention_.retains_continuations() ? std::chrono::hours(1) : fusion_.get_sharing_cost(now);
+  }
+  const ContentionPolicy& get_contention_policy() const { return contention_; }
   void describe_runs(std::vector<std::string>& lines) const;
 
  private:
@@ -134,6 +141,7 @@ class FrameRunner {
     std::vector<ItemSnapshot> requested_items;
     FusionPlan fusion;  ///< Without its siblings, which are the followers.
     TaskResult result;
+    TokenPrefetcher token_prefetcher;
     Transaction transaction;
     std::shared_ptr<NameRegistrar::Wait> name_wait;
     std::unique_ptr<Timer> name_wait_timer;
@@ -162,6 +170,9 @@ class FrameRunner {
   void request_loans(const FrameSpec& spec);
   void cancel_run(Run& run);
   std::vector<TaskId> list_run_ids() const;
+
+  // frame_referral.cpp
+  void follow_referral(Run& run);
 
   // frame_commit.cpp
   /// Limits how long `run` keeps contended pins while it waits for the NameRegistrar.
@@ -206,6 +217,7 @@ class FrameRunner {
   TimePoint last_give_time_ = TimePoint::min();  ///< Of give_frames().
   JoinTokenBatcher join_tokens_;
   BatchSizer batch_sizer_;
+  ContentionPolicy contention_{graph_, memory_};
   FanOutBudget fan_out_budget_;
   FusionPlanner fusion_{link_.get_platform().limits->max_fused_call_time};
 };

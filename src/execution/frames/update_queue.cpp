@@ -26,7 +26,7 @@ std::optional<ItemId> find_commutative_target(const FrameSpec& spec) {
     if (!is_write(access.mode)) {
       continue;
     }
-    if (target || access.mode != AccessMode::kCommutativeWrite || is_shared_item(access.item)) {
+    if (target || access.mode != AccessMode::kCommutativeWrite) {
       return std::nullopt;
     }
     target = access.item;

@@ -1,4 +1,5 @@
-// Updates wait at the owner of their item, and run there in batches.
+// Updates wait at the owner of their item, and run there in batches. Those of a named item start in the shard that
+// created them, since the owner may be a catalog shard, and follow a referral if the item is contended.
 //
 // A batch is one task: a leader and the followers that were queued behind it, which have the same microthread and
 // declare nothing but a commutative write of the same item. While a leader runs, its group is blocked, so the next
@@ -24,7 +25,7 @@ inline constexpr size_t kMaxBatchBytes = size_t{16} << 20U;
 
 bool is_batchable(const FrameHeader& header);
 
-/// Returns the private item that `spec` writes, if it writes only that one, and only commutatively.
+/// Returns the item that `spec` writes, if it writes only that one, and only commutatively.
 std::optional<ItemId> find_commutative_target(const FrameSpec& spec);
 
 /// The ready updates of one attempt in one shard, in groups by item and microthread. The groups take turns.

@@ -60,7 +60,7 @@ void add_token(neap::Context& context, neap::CommutativeWrite<uint64_t> array, c
   finish_step(context, step);
 }
 
-/// With a second write, the frame stays where it is and the array comes to it.
+/// With a second write, the frame is no update. It goes to the array only by a referral.
 void add_with_second_write(neap::Context& context, neap::CommutativeWrite<uint64_t> array,
                            neap::Write<uint64_t> /*second*/, neap::Item<uint64_t> second_item, const Step& step) {
   context.free(second_item);

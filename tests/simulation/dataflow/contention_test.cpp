@@ -75,11 +75,13 @@ TEST(Contention, CommutativeWritesRunAtTheOwner) {
   }
 }
 
-TEST(Contention, FramesWithTwoWritesMoveToTheItemOnRequest) {
-  Workload workload{.method = "migrate", .writer_count = 64};
-  const double default_changes_per_s = run_workload(workload).changes_per_s;
-  workload.trade_offs.moves_frames_to_items = true;
-  EXPECT_GT(run_workload(workload).changes_per_s, default_changes_per_s);
+// If the array moved for each change, there would be about 250 a second.
+TEST(Contention, FramesWithTwoWritesMoveToTheItem) {
+  for (const bool moves_all_frames : {false, true}) {
+    const Workload workload{
+        .method = "migrate", .writer_count = 64, .trade_offs = {.moves_frames_to_items = moves_all_frames}};
+    EXPECT_GT(run_workload(workload).changes_per_s, 2000) << moves_all_frames;
+  }
 }
 
 TEST(Contention, DeltasNeedNoOwner) {

@@ -1,6 +1,5 @@
 // Tasks are serializable, they finish under contention, and their pins do not keep items from clients.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "dataflow_fixture.h"
 #include "random_plan.h"
@@ -126,8 +125,7 @@ TEST(Transactions, ContendedPrivateItemsCauseFewRerunsAndTimeouts) {
   EXPECT_LT(simulator.get_fault_point_count("pin.timed_out"), plan.round_count);
 }
 
-// An expected failure: journal/bugs/known-n4-contended-items.md.
-TEST(TransactionsKnownBug, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
+TEST(Transactions, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
   constexpr int kSiteCount = 6;
   DataflowFixture fixture({.site_count = kSiteCount, .executor = {.min_task_duration = 1ms, .max_task_duration = 1ms}});
   const TimePoint start_time = fixture.cluster.get_simulator().get_time();
@@ -135,7 +133,7 @@ TEST(TransactionsKnownBug, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
   ASSERT_EQ(fixture.wait_for_output(program), std::to_string(random_plan::compute_expected_hash({7, 10, 200})));
   const Duration elapsed_time = fixture.cluster.get_simulator().get_time() - start_time;
   const Duration ideal_time = 1ms * static_cast<int64_t>(get_program(fixture.client, program).task_count) / kSiteCount;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed_time, 10 * ideal_time), "elapsed_time");
+  EXPECT_LT(elapsed_time, 10 * ideal_time);
 }
 
 TEST(Transactions, ReadersOfManyNamedItemsDoNotStallWriters) {

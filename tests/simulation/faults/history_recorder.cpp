@@ -64,19 +64,22 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
   }
 
   void handle_task_result(TaskResult result) override {
-    if (const auto entry = tasks_.find(result.id); entry != tasks_.end() && !result.outputs.empty()) {
-      record_run(*entry->second, result);
+    if (const auto entry = tasks_.find(result.id); entry != tasks_.end()) {
+      record_run(*entry->second, result.outputs);
+      for (FollowerResult& follower : result.followers) {
+        record_run(*entry->second, follower.outputs);
+      }
     }
     listener_->handle_task_result(std::move(result));
   }
 
-  void record_run(const StartedTask& task, TaskResult& result) {
+  void record_run(const StartedTask& task, std::vector<TaskOutput>& outputs) {
     const auto runs = recorder_.runs_.find(task.program);
-    if (runs == recorder_.runs_.end()) {
+    if (runs == recorder_.runs_.end() || outputs.empty()) {
       return;
     }
     TaskRun run{task.start};
-    for (const auto& [name, text] : result.outputs) {
+    for (const auto& [name, text] : outputs) {
       std::string action;
       std::string observed;
       std::string written;
@@ -93,8 +96,8 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
       }
       run.operations.push_back(std::move(operation));
     }
-    result.outputs.push_back({kRunNumberKey, Buffer::copy_from(std::to_string(runs->second.size()))});
-    result.outputs.back().value.add_checksums();
+    outputs.push_back({kRunNumberKey, Buffer::copy_from(std::to_string(runs->second.size()))});
+    outputs.back().value.add_checksums();
     runs->second.push_back(std::move(run));
   }
 
