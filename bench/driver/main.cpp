@@ -35,7 +35,11 @@ const std::map<std::string, WorkloadEntry> kWorkloads = {
     {"fork-join", {create_program_workload}},
     {"flat-bag", {create_program_workload}},
     {"stencil", {create_program_workload}},
-    {"hot-items", {create_program_workload, 2, {"accumulate", "write-range", "update", "write"}}},
+    {"hot-items",
+     {create_program_workload,
+      2,
+      {"accumulate", "write-range", "update", "write", "tile-accumulate", "tile-update", "tile-write",
+       "named-accumulate", "named-update", "named-write"}}},
     {"sealed-input", {create_program_workload}},
     {"shared-mesh", {create_program_workload, 2, {"random", "consecutive", "zipf"}}},
     {"join-storm", {create_program_workload, 4}},
@@ -65,9 +69,9 @@ void add_options(CLI::App& app, Options& options) {
   CLI::Option* tasks = add_number(app, "--tasks", options.task_count, 1, 1e11, "Approximate number of tasks");
   add_number(app, "--duration", options.duration_s, 0.01, 1e5, "Seconds that the run would take at efficiency 1")
       ->excludes(tasks);
-  app.add_option(
-      "--variant", options.variant,
-      "hot-items: accumulate, write-range, update or write; example: its name; crashes: mixed, kill or freeze");
+  app.add_option("--variant", options.variant,
+                 "hot-items: write-range, or accumulate, update or write with an optional prefix tile- or named-; "
+                 "example: its name; crashes: mixed, kill or freeze");
   add_number(app, "--round-tasks", options.round_task_count, 1, 1e5, "hot-items: updates for each writer and round")
       ->capture_default_str();
   add_number(app, "--data-mib", options.data_mib, 0.01, 1e6,

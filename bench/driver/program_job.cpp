@@ -20,6 +20,7 @@ ProgramJob make_program_job(const ProgramSpec& spec, const MeshSpec& mesh, const
   const SequentialResult expected = compute_sequential_result(spec);
   ProgramJob job{
       {.module_path = module_path, .inputs = {{kSpecInputKey, encode_value(spec)}}}, {}, expected.work_amounts};
+  job.submission.is_durable = spec.hot_items && spec.hot_items->shape == HotShape::kNamedTiles;
   for (const auto& [key, answer] : expected.answers) {
     job.expected_output.push_back({OutputKey(key).to_string(), encode_value(answer)});
   }

@@ -13,10 +13,17 @@ constexpr uint32_t kMeshChunkCount = 64;
 constexpr double kMinTreeTaskS = 10e-6;
 constexpr double kMinItemTaskS = 200e-6;
 
-const std::map<std::string, HotVariant> kHotVariants = {{"accumulate", HotVariant::kAccumulate},
-                                                        {"write-range", HotVariant::kWriteRange},
-                                                        {"update", HotVariant::kUpdate},
-                                                        {"write", HotVariant::kWrite}};
+const std::map<std::string, std::pair<HotShape, HotVariant>> kHotVariants = {
+    {"accumulate", {HotShape::kRounds, HotVariant::kAccumulate}},
+    {"write-range", {HotShape::kRounds, HotVariant::kWriteRange}},
+    {"update", {HotShape::kRounds, HotVariant::kUpdate}},
+    {"write", {HotShape::kRounds, HotVariant::kWrite}},
+    {"tile-accumulate", {HotShape::kTiles, HotVariant::kAccumulate}},
+    {"tile-update", {HotShape::kTiles, HotVariant::kUpdate}},
+    {"tile-write", {HotShape::kTiles, HotVariant::kWrite}},
+    {"named-accumulate", {HotShape::kNamedTiles, HotVariant::kAccumulate}},
+    {"named-update", {HotShape::kNamedTiles, HotVariant::kUpdate}},
+    {"named-write", {HotShape::kNamedTiles, HotVariant::kWrite}}};
 
 const std::map<std::string, MeshOrder> kMeshOrders = {
     {"random", MeshOrder::kRandom}, {"consecutive", MeshOrder::kConsecutive}, {"zipf", MeshOrder::kZipf}};
@@ -76,10 +83,15 @@ SizedProgram size_program(const Options& options, const Schedule& schedule, cons
     sizes["scan_task_count"] = spec.mesh_scan->task_count;
   } else if (options.workload == "hot-items") {
     const uint32_t writer_count = options.site_count * options.worker_count;
-    const uint32_t updates_per_round = writer_count * options.round_task_count;
-    spec.hot_items = {options.seed, divide_rounded(choose_task_count(kMinItemTaskS), updates_per_round),
-                      choose_padding_steps(resources.costs_s[kArrayUpdate]), updates_per_round,
-                      kHotVariants.at(options.variant)};
+    const auto [shape, variant] = kHotVariants.at(options.variant);
+    const bool has_tiles = shape != HotShape::kRounds;
+    const uint32_t updates_per_round = writer_count * (has_tiles ? kTilesPerWriter : options.round_task_count);
+    spec.hot_items = {options.seed,
+                      divide_rounded(choose_task_count(kMinItemTaskS), updates_per_round),
+                      choose_padding_steps(has_tiles ? 0 : resources.costs_s[kArrayUpdate]),
+                      updates_per_round,
+                      variant,
+                      shape};
     sizes.update(Json{{"writer_count", writer_count},
                       {"array_count", kHotArrayCount},
                       {"round_count", spec.hot_items->round_count},

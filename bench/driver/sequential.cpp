@@ -191,8 +191,10 @@ SequentialResult compute_sequential_result(const ProgramSpec& spec) {
   if (spec.hot_items) {
     result.answers[kHotItemsKey] = compute_hot_items_answer(*spec.hot_items);
     const double update_count = spec.hot_items->round_count * spec.hot_items->updates_per_round;
-    add_work(kArrayUpdate,
-             spec.hot_items->variant == HotVariant::kWriteRange ? spec.hot_items->round_count : update_count);
+    if (spec.hot_items->shape == HotShape::kRounds) {  // The step of a tile is all padding.
+      add_work(kArrayUpdate,
+               spec.hot_items->variant == HotVariant::kWriteRange ? spec.hot_items->round_count : update_count);
+    }
     add_work(kPaddingStep, update_count * spec.hot_items->padding_steps);
   }
   if (spec.mesh_scan) {

@@ -41,7 +41,29 @@ inline std::vector<HotArray> compute_round(const HotItemsSpec& spec, uint64_t ro
   return targets;
 }
 
+inline uint64_t compute_boundary_tiles_answer(const HotItemsSpec& spec) {
+  std::vector<HotArray> boundaries(kHotArrayCount);
+  const PaddingJump jump(spec.padding_steps);
+  uint64_t digest = 0;
+  for (uint32_t tile = 0; tile < spec.updates_per_round; ++tile) {
+    std::array<uint64_t, kTileCellCount> cells{};
+    for (uint64_t step = 0; step < spec.round_count; ++step) {
+      const uint64_t addend = jump.advance_state(generate_tile_state(spec.seed, tile, step));
+      cells[step % kTileCellCount] += addend;
+      add_boundary_delta(boundaries[choose_boundary(spec.seed, tile)], tile, addend);
+    }
+    digest += absorb_array(0, cells);
+  }
+  for (const HotArray& boundary : boundaries) {
+    digest = absorb_array(digest, boundary);
+  }
+  return digest;
+}
+
 inline uint64_t compute_hot_items_answer(const HotItemsSpec& spec) {
+  if (spec.shape != HotShape::kRounds) {
+    return compute_boundary_tiles_answer(spec);
+  }
   std::vector<HotArray> arrays(kHotArrayCount);
   uint64_t digest = 0;
   for (uint64_t round = 0;; ++round) {

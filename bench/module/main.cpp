@@ -18,7 +18,8 @@ void start_parts(Context& context) {
     start_stencil(context, context.create_frame<emit_answer>(kStencilKey), *spec.stencil, spec.seed);
   }
   if (spec.hot_items) {
-    start_hot_items(context, context.create_frame<emit_answer>(kHotItemsKey), *spec.hot_items);
+    const auto start_part = spec.hot_items->shape == HotShape::kRounds ? start_hot_items : start_boundary_tiles;
+    start_part(context, context.create_frame<emit_answer>(kHotItemsKey), *spec.hot_items);
   }
   if (spec.mesh_scan) {
     start_mesh_scan(context, context.create_frame<emit_answer>(kMeshScanKey), *spec.mesh_scan);

@@ -13,6 +13,7 @@ using Answer = Slot<uint64_t>;
 void start_fork_join(Context& context, Answer answer, const ForkJoinSpec& spec, uint64_t seed);
 void start_stencil(Context& context, Answer answer, const StencilSpec& spec, uint64_t seed);
 void start_hot_items(Context& context, Answer answer, const HotItemsSpec& spec);
+void start_boundary_tiles(Context& context, Answer answer, const HotItemsSpec& spec);
 void start_mesh_scan(Context& context, Answer answer, const MeshScanSpec& spec);
 void start_held_state(Context& context, Answer answer, const HeldStateSpec& spec);
 
