@@ -75,10 +75,11 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
-       {"account_transfers", "accumulation_rounds", "checked_values", "contended_writers",   "element_reuse",
-        "fast_producer",     "fibonacci",           "hashed_ring",    "hot_items",           "invalid_programs",
-        "job_queue",         "long_chains",         "mixed_rounds",   "named_item_programs", "named_operations",
-        "racy_accesses",     "random_program",      "stencil",        "transaction_cases",   "varying_fan_out"}) {
+       {"account_transfers", "accumulation_rounds", "checked_values", "contended_arrays", "contended_writers",
+        "element_reuse",     "fast_producer",       "fibonacci",      "hashed_ring",      "hot_items",
+        "invalid_programs",  "job_queue",           "long_chains",    "mixed_rounds",     "named_item_programs",
+        "named_operations",  "racy_accesses",       "random_program", "stencil",          "transaction_cases",
+        "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -287,15 +288,19 @@ ProgramCase ProgramGenerator::draw_named_operations() {
   return program;
 }
 
-std::vector<ProgramCase> ProgramGenerator::draw_account_transfers() {
+std::vector<ProgramCase> ProgramGenerator::draw_account_transfers(bool has_deltas) {
   const uint32_t account_count = random_.draw_value({2, 3, 5});
   std::vector<ProgramCase> programs;
   for (uint32_t index = random_.draw_count(2, 4); index-- > 0;) {
     is_durable_ = index < 2 || random_.draw_chance(0.4);
     const uint32_t step_count = random_.draw_count(5, 20);
-    ProgramCase& program = programs.emplace_back(
-        make_case("account_transfers", random_.draw_bits(), step_count, account_count, index, is_durable_ ? 1 : 0));
+    ProgramCase& program =
+        programs.emplace_back(make_case("account_transfers", random_.draw_bits(), step_count, account_count, index,
+                                        is_durable_ ? (has_deltas ? 2 : 1) : 0));
     program.created_names = {fmt::format("leader{}", index)};
+    if (has_deltas) {
+      program.created_names.push_back(fmt::format("claim{}", index));
+    }
     program.check_result = [](const ProgramResult& result) { return expect_output(result, "done"); };
   }
   programs.back().created_names.emplace_back("gate");
@@ -307,6 +312,22 @@ std::vector<ProgramCase> ProgramGenerator::draw_account_transfers() {
       compare_with_single_machine(make_case("transaction_cases", "looping_transfers", random_.draw_count(4, 24))));
   const std::string method = random_.draw_value({"read", "read_and_add", "write", "commute"});
   programs.push_back(compare_with_single_machine(make_case("job_queue", method, random_.draw_count(4, 24))));
+  return programs;
+}
+
+std::vector<ProgramCase> ProgramGenerator::draw_contended_programs() {
+  std::vector<ProgramCase> programs = draw_account_transfers(/*has_deltas=*/true);
+  for (const std::string form : {"commute", "chain"}) {
+    is_durable_ = random_.draw_chance(0.3);
+    const size_t tile_count = random_.draw_count(2, 2 * site_count_);
+    const size_t step_count = random_.draw_count(3, 10);
+    programs.push_back(compare_with_single_machine(
+        make_case("contended_arrays", form, tile_count, step_count, random_.draw_count(1, 3), tile_count)));
+  }
+  is_durable_ = true;
+  for (size_t count = random_.draw_count(1, 3); count > 0; --count) {
+    programs.push_back(draw_named_operations());
+  }
   return programs;
 }
 

@@ -73,7 +73,9 @@ class ProgramGenerator {
     return draw_named_operations();
   }
   /// Returns programs that check the serializability of their tasks on the same named items. Call it at most once.
-  std::vector<ProgramCase> draw_account_transfers();
+  std::vector<ProgramCase> draw_account_transfers(bool has_deltas = false);
+  /// Returns those with updates and accumulations too, and programs whose frames follow referrals. Call it instead.
+  std::vector<ProgramCase> draw_contended_programs();
   ProgramCase draw_verified_program();
   /// Returns a verified program of any kind that must succeed. Some kinds do not suit active backups.
   ProgramCase draw_active_backup_program();

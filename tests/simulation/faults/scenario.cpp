@@ -13,6 +13,7 @@
 #include "faults/seed_range.h"
 #include "faults/witness_check.h"
 #include "membership/working_sites.h"
+#include "parameters/contention.h"
 #include "parameters/verification.h"
 #include "replication/shard_health.h"
 #include "simulation_support/recalling_executor.h"
@@ -166,6 +167,7 @@ class Scenario {
         has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork) || is_in_range(seed, SeedRange::kBulkTransactions)),
         has_transactions_(is_in_range(seed, SeedRange::kTransactions) ||
                           is_in_range(seed, SeedRange::kBulkTransactions)),
+        has_contention_(is_in_range(seed, SeedRange::kContention)),
         has_active_backups_(has_active_backups(seed)),
         has_verified_programs_(has_active_backups_ || is_in_range(seed, SeedRange::kVerification) ||
                                is_in_range(seed, SeedRange::kVerifiedParameters)),
@@ -223,7 +225,7 @@ class Scenario {
     if (injector_.is_shard_loss_permitted()) {  // Its crashes would otherwise turn no_lost_frames off.
       run_checkpoint_outages();
     }
-    if (has_transactions_) {
+    if (has_transactions_ || has_contention_) {
       run_account_transfers();
     } else if (faulty_site_.is_enabled()) {
       run_with_faulty_site();
@@ -390,7 +392,8 @@ class Scenario {
 
   /// The tasks of several programs conflict on named and private items, during further faults.
   void run_account_transfers() {
-    for (ProgramCase& program : generator_.draw_account_transfers()) {
+    for (ProgramCase& program :
+         has_contention_ ? generator_.draw_contended_programs() : generator_.draw_account_transfers()) {
       programs_.start_program(std::move(program));
     }
     for (size_t count = random_.draw_count(0, 4); count > 0; --count) {
@@ -482,6 +485,7 @@ class Scenario {
   RandomSource random_;
   bool has_bulk_work_;
   bool has_transactions_;
+  bool has_contention_;
   bool has_active_backups_;
   bool has_verified_programs_;
   bool has_durable_restarts_;
@@ -509,6 +513,13 @@ ScenarioReport run_scenario(uint64_t seed, const ModuleLibrary& modules) {
   if (is_in_range(seed, SeedRange::kParameters) || is_in_range(seed, SeedRange::kVerifiedParameters) ||
       is_in_range(seed, SeedRange::kActiveBackupParameters)) {
     random_parameters.emplace(seed);
+  }
+  if (is_in_range(seed, SeedRange::kContention)) {
+    random_parameters.emplace(seed);
+    // The simulated tasks take up to 300 ms.
+    parameters::max_referred_task_time = 1s;
+    parameters::contention_window = RandomSource(seed).draw_value<Duration>({500ms, 10s});
+    parameters::min_contended_change_count = RandomSource(seed + 1).draw_value({0.5, 3.5});
   }
   parameters::use_active_backups = has_active_backups(seed) ? 1 : 0;
   return Scenario(seed, modules).run_phases();
