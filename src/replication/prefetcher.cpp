@@ -50,7 +50,8 @@ void Prefetcher::handle_view_change() {
 void Prefetcher::request_records() {
   if (!context_.get_platform().get_memory_usage().is_full) {
     request_id_ = context_.allocate_stream_id();
-    context_.send_payload(source_, context_.get_id(), Priority::kControl, PrefetchRequest{request_id_, last_key_});
+    context_.send_payload(source_, context_.get_id(), Priority::kControl,
+                          PrefetchRequest{request_id_, last_key_, min_generation_});
   }
 }
 
