@@ -1,0 +1,62 @@
+# Two rounds between exchanges of halos
+
+## The problem
+
+A tile's task ran one round, and then waited for its neighbours' halos. In the [full night](full-night-with-both-designs.md) the three largest forecasts had 45% of the task time and 44% of the tasks. The largest
+needs about 3,400 rounds, each with a task of about 19 ms and a token's delay. It has 26% of the work, which is 440 cores of the full pool, and about 880 active tiles. So it keeps pace only while its tiles compute
+half of the time, and never catches up after a stall. In the eighth on **separate machines**, the nine largest forecasts ended after 249 to 272 s, and half of all forecasts by 190 s.
+
+A task also has costs that do not depend on its length: about 4.4 messages, 1.5 ms of its daemon, and the checksums of two states and the bed.
+
+The length of a round is part of the output, so it cannot change. The number of rounds in a task can.
+
+## The design
+
+With `rounds_per_exchange = 2`, a tile receives halos of 34 cells instead of 17, and its task runs a *superstep* of two rounds.
+
+- **The first round also advances the inner half of the halos** (`ComputedHalos`), and rounds their discharges as their owner does. It counts volumes, gauges and arrivals only for the tile's own cells, as before.
+- **The time steps allow exactly two.** Round r is planned from the depths of round r - 4, so both rounds of superstep s need only superstep s - 2. With four rounds the coordinator would be a barrier.
+- **The wet box of a computed halo comes from its 17 valid cells.** The other cells of their last block have stale values. Testing whole blocks would have made the stored columns, and so the task's
+  checksum, depend on the division among threads.
+- **The middle state is scratch memory.** Running the second round in place would save a pass, but the ranges of a parallel loop would overwrite each other's rows.
+
+## What it costs
+
+| Counted, for an inner tile of 800 x 703 cells | One round | Two rounds |
+|---|---|---|
+| Repeated updates beside the tile, which are whole blocks | 4.0% | 6.1% |
+| Above and below it | 2.4% | 4.8% |
+| Tasks, exchanges and checksums | 1 | 0.5 |
+
+On **one host** (Intel), with 3 x 3 such tiles under storms and one worker, the samples outside the stepping kernel were 22.7% of the kernel's with one round, and 21.3% with two. Hashing fell from 4.6 to 2.7%, and the
+computed halos added 0.7. The kernel has 3% more updates there by the count. Its measured time rose by 8% in that one pair of runs, on different cores of a loaded host. So the workers lose at least 2%.
+
+## What it gains
+
+**Simulated**, one run each, with the options of [fast cores](night-waiting.md#fast-cores-make-large-members-late) and seed 61:
+
+| Two rounds for | Makespan | Daemons | Sent |
+|---|---|---|---|
+| No forecast | 230.1 s | 2,443 s | 240 GB |
+| The three largest | 227.4 s | 2,258 s | 245 GB |
+| The twelve largest | 227.0 s | 2,113 s | 239 GB |
+
+Equal designs differ by up to 3%. That simulation keeps 89% of the workers busy and awaits no token before the drain, so it cannot show a shorter critical path.
+
+## Members of one tile
+
+Such a member needs no halo and no coordinator, and runs as many rounds as fill its task. It used to decide after each round whether to go on, so no round knew that it was the last. The states were then hashed cold at
+the end, and every second task copied its state into the item. It now takes the number of rounds from the cost of the previous one.
+
+| One host, 1,150 x 1,100 cells under storms, one run each at the same time | CPU time | Tasks |
+|---|---|---|
+| The sequential program, less its halos | 12.6 s | |
+| The default tiles of a lone forecast | 15.7 s | 2,637 |
+| One tile, with `task_ms = 60` | 13.4 s | 121 |
+
+Of the remaining 6%, 4 points are the halo between its two strips, which the sequential program also computes but does not count.
+
+## Checks
+
+The flood's cluster tests of tiling, inputs, split forecasts, cycles and warm starts passed with two rounds forced for every scenario. They compare each file with the sequential program's. The tests of races, of divided
+tasks and of replays now run with both values.
