@@ -9,6 +9,7 @@
 #include <unistd.h>
 #include <x86gprintrin.h>
 
+#include <climits>
 #include <thread>
 
 #include "worker/effect_checks.h"
@@ -41,6 +42,17 @@ double measure_timestamp_tick_ns() {
   return static_cast<double>((end_time - begin_time).count()) / static_cast<double>(end_ticks - begin_ticks);
 }
 
+/// One descriptor has both ends, so neither side sees an end of file or SIGPIPE.
+FileDescriptor create_sleep_pipe() {
+  std::array<int, 2> ends{};
+  check_system_call(::pipe2(ends.data(), O_CLOEXEC), "pipe2");
+  const FileDescriptor read_end(ends[0], "pipe2");
+  const FileDescriptor write_end(ends[1], "pipe2");
+  // Linux limits the total capacity of a user's pipes, and one read then empties it.
+  check_system_call(::fcntl(ends[0], F_SETPIPE_SZ, PIPE_BUF), "fcntl");
+  return {::open(read_end.get_path().c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open"};
+}
+
 }  // namespace
 
 SharedArena& get_site_arena() {
@@ -64,7 +76,8 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, CachedModul
       shared_state_(*reinterpret_cast<SharedWorkerState*>(state_mapping_.get_bytes().data())),
       channel_(shared_state_.commands, shared_state_.reports, get_site_arena(),
                {.arena = arena_mapping_.get_bytes(), .max_message_bytes = kMaxReportBytes}, body_arena.get_bytes()),
-      report_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd") {
+      report_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"),
+      sleep_pipe_(create_sleep_pipe()) {
   static const double kTimestampTickNs = measure_timestamp_tick_ns();
   shared_state_.timestamp_tick_ns = kTimestampTickNs;
   shared_state_.core_table_index = core_table_index;
@@ -72,7 +85,7 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, CachedModul
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const FileDescriptor module_file = module.open_file().reopen_read_only();
   const FileDescriptor site_arena_file = get_site_arena().get_file().reopen_read_only();
-  std::array<int, kModuleDescriptor + 1> descriptors{};
+  std::array<int, kSleepPipeDescriptor + 1> descriptors{};
   descriptors[STDIN_FILENO] = null_device.get_number();
   descriptors[STDOUT_FILENO] = options.shows_module_output ? STDERR_FILENO : null_device.get_number();
   descriptors[STDERR_FILENO] = descriptors[STDOUT_FILENO];
@@ -83,6 +96,8 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, CachedModul
   descriptors[kPoolStateDescriptor] = pool_state_file.get_number();
   descriptors[kReportEventDescriptor] = report_event_.get_number();
   descriptors[kModuleDescriptor] = module_file.get_number();
+  descriptors[kCommandRunnerDescriptor] = null_device.get_number();
+  descriptors[kSleepPipeDescriptor] = sleep_pipe_.get_number();
   std::vector arguments{options.worker_executable.string(), std::string(kWorkerProtocolArgument),
                         std::to_string(::getpid())};
   if (module.runs_commands()) {
@@ -99,14 +114,17 @@ uint64_t WorkerConnection::measure_memory_bytes() const {
   return process_->measure_memory_bytes() + status.st_blocks * S_BLKSIZE + shared_state_.command_memory_bytes;
 }
 
-void WorkerConnection::watch_events(RealEventLoop& loop, std::function<void()> on_report,
+void WorkerConnection::watch_events(RealEventLoop& loop, const std::function<void()>& on_report,
                                     std::function<void()> on_exit) {
-  const int event = report_event_.get_number();
-  report_watch_ = loop.watch_descriptor(event, [event, on_report = std::move(on_report)] {
-    eventfd_t event_count = 0;
-    ::eventfd_read(event, &event_count);
-    on_report();
-  });
+  const auto watch_reports = [&](const FileDescriptor& file) {
+    return loop.watch_descriptor(file.get_number(), [descriptor = file.get_number(), on_report] {
+      std::array<std::byte, PIPE_BUF> bytes;
+      std::ignore = ::read(descriptor, bytes.data(), bytes.size());
+      on_report();
+    });
+  };
+  report_watch_ = watch_reports(report_event_);
+  sleep_watch_ = watch_reports(sleep_pipe_);
   exit_watch_ = loop.watch_descriptor(process_->get_exit_descriptor(), std::move(on_exit));
 }
 
@@ -138,6 +156,7 @@ void WorkerConnection::wake_worker(WaitState satisfied_wait) {
 
 std::unique_ptr<ChildProcess> WorkerConnection::release_process() {
   report_watch_.reset();
+  sleep_watch_.reset();
   exit_watch_.reset();
   return std::move(process_);
 }

@@ -21,7 +21,7 @@ class WorkerConnection {
                    const FileDescriptor& pool_state_file, uint32_t core_table_index);
 
   /// The handlers may destroy the connection.
-  void watch_events(RealEventLoop& loop, std::function<void()> on_report, std::function<void()> on_exit);
+  void watch_events(RealEventLoop& loop, const std::function<void()>& on_report, std::function<void()> on_exit);
 
   template <class Command>
   void queue_command(const CommandHeader& header, const Command& command) {
@@ -68,9 +68,11 @@ class WorkerConnection {
   RingChannel channel_;
   uint64_t command_count_ = 0;
   FileDescriptor report_event_;
+  FileDescriptor sleep_pipe_;
   FileDescriptor arena_file_;
   std::unique_ptr<ChildProcess> process_;
   RealEventLoop::Watch report_watch_;
+  RealEventLoop::Watch sleep_watch_;
   RealEventLoop::Watch exit_watch_;
 };
 

@@ -182,7 +182,8 @@ void CommandLoop::wait_for_commands() {
 }
 
 bool CommandLoop::wait_for_site(WaitState state, const timespec* timeout) {
-  wake_site();
+  std::ignore = ::write(kSleepPipeDescriptor, "", 1);  // If the pipe is full, the site wakes anyway.
+  report_delay_ns_ = 0;
   // The site changes a ring and then reads the state, so one side always sees the other's change.
   shared_state_.wait_state = state;
   const bool is_ready = state == WaitState::kWaitingForSpace ? channel_.can_send_bytes() : channel_.can_receive_bytes();

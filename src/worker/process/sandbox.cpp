@@ -104,7 +104,8 @@ void install_system_call_filter(std::span<const pid_t> own_threads) {
     allow_call(number, {});
   }
   allow_call(SCMP_SYS(tgkill), {match_argument(0, ::getpid()), match_argument(2, SIGABRT)});
-  for (const int descriptor : std::array<int, 3>{STDOUT_FILENO, STDERR_FILENO, kReportEventDescriptor}) {
+  for (const int descriptor :
+       std::array<int, 4>{STDOUT_FILENO, STDERR_FILENO, kReportEventDescriptor, kSleepPipeDescriptor}) {
     allow_call(SCMP_SYS(write), {match_argument(0, descriptor)});
     allow_call(SCMP_SYS(writev), {match_argument(0, descriptor)});
   }

@@ -4,9 +4,12 @@
 // one RunOutcome, in order, and publishes the outcome before it reads the next command. So when a worker dies, its
 // first unanswered command is the one that was running.
 //
-// The site wakes a worker through the futex `wait_state`, and only if it sleeps. A worker wakes the site through an
-// eventfd before it sleeps, and before a command that would delay published outcomes by kMaxReportDelayNs. A command
-// can run longer than expected, so the site also polls a worker that has short commands queued.
+// The site wakes a worker through the futex `wait_state`, and only if it sleeps. A worker wakes the site through a pipe
+// before it sleeps, and through an eventfd before a command that would delay published outcomes by kMaxReportDelayNs. A
+// command can run longer than expected, so the site also polls a worker that has short commands queued.
+//
+// Linux expects the writer of a pipe to sleep next. On a busy machine the site then runs on that worker's CPU, instead
+// of interrupting another worker while the CPU idles (journal/worker-cycles.md).
 //
 // If a command runs very long, the site recalls the tasks behind it. Each command is claimed once, by raising
 // `claimed_command_count` past it. The worker answers a StartTask that the site has claimed with an empty TaskResult.
@@ -40,6 +43,7 @@ enum WorkerDescriptor : int {
   kReportEventDescriptor,
   kModuleDescriptor,
   kCommandRunnerDescriptor,  ///< The worker opens it, and only if it runs commands.
+  kSleepPipeDescriptor,
 };
 
 /// Address space, not memory. Beyond it, buffers come from the heap and are copied through the ring.
