@@ -30,14 +30,11 @@ constexpr double kTallTileHeightFactor = 2;
 /// It fills the waits of larger members, and its parallel loop can use a whole site (journal/night-order.md).
 constexpr double kMaxWholeMemberTileCount = 4;
 /// A second round between exchanges halves the tasks and the waits for tokens, and repeats 4% more updates in tiles of
-/// this size. That pays for a member of so many tiles that it spans sites (journal/two-rounds-per-exchange.md).
+/// this size. That pays where a batch keeps a pool busy (journal/two-rounds-per-exchange.md).
 constexpr double kMinTwoRoundTileCellCount = 500'000;
-constexpr double kMinTwoRoundTileCount = 12;
 
 int select_rounds_per_exchange(const Forecast& forecast, const TilingOptions& options, double tile_cell_count) {
-  const auto cell_count = static_cast<double>(forecast.grid.get_model_box().get_cell_count());
-  const bool is_large = options.is_in_batch && options.tile_size == 0 && tile_cell_count >= kMinTwoRoundTileCellCount &&
-                        cell_count >= kMinTwoRoundTileCount * tile_cell_count;
+  const bool is_large = options.is_in_batch && options.tile_size == 0 && tile_cell_count >= kMinTwoRoundTileCellCount;
   const int automatic_count = is_large ? kMaxRoundsPerExchange : 1;
   return std::min(options.rounds_per_exchange != 0 ? options.rounds_per_exchange : automatic_count,
                   kMaxStepsPerExchange / forecast.steps_per_round);

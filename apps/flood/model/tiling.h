@@ -56,7 +56,7 @@ struct TilingOptions {
   /// Returns how many tiles, over all members, occupy the pool, or the forecast's share of it unless `is_in_batch`. It
   /// may send a request, so it is called only if the tiling depends on it. If it is empty, the pool counts as large.
   std::function<double()> count_pool_tiles;
-  /// Up to kMaxRoundsPerExchange. 0 selects it by the number of tiles.
+  /// Up to kMaxRoundsPerExchange. 0 selects that for large tiles in a batch, and otherwise 1.
   int rounds_per_exchange = 0;
 };
 

@@ -135,12 +135,12 @@ TEST(TilingTest, AVerifiedBatchHasTallTilesOnlyIfThePoolKeepsEnough) {
   EXPECT_GT(make_batch_tiling(100e6, 420).get_tile_count(), 1);
 }
 
-TEST(TilingTest, OnlyLargeMembersOfABatchRunTwoRoundsBetweenExchanges) {
+TEST(TilingTest, OnlyLargeTilesOfABatchRunTwoRoundsBetweenExchanges) {
   const auto count_rounds = [](const Forecast& forecast, const TilingOptions& options) {
     return make_tiling(forecast, options).get_rounds_per_exchange(forecast.steps_per_round);
   };
   EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {.is_in_batch = true}), 2);
-  EXPECT_EQ(count_rounds({.grid = {1500, 1500}}, {.is_in_batch = true}), 1);
+  EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {.task_ms = 2, .is_in_batch = true}), 1);
   EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {}), 1);
   EXPECT_EQ(count_rounds({.grid = {4800, 4800}}, {.is_in_batch = true, .rounds_per_exchange = 1}), 1);
   EXPECT_EQ(count_rounds({.grid = {100, 100}, .steps_per_round = 32}, {.rounds_per_exchange = 2}), 2);
