@@ -29,6 +29,9 @@ constexpr double kTallTileHeightFactor = 2;
 /// In such a batch, a member of up to this many ordinary tiles is one tile, and so needs no halos and no coordinator.
 /// It fills the waits of larger members, and its parallel loop can use a whole site (journal/night-order.md).
 constexpr double kMaxWholeMemberTileCount = 4;
+/// No other task waits for one of such a member. This many times `task_ms` are two or three rounds, which share the
+/// checksums and the cost of a task (journal/two-rounds-per-exchange.md).
+constexpr double kWholeMemberTaskFactor = 6;
 /// A second round between exchanges halves the tasks and the waits for tokens, and repeats 4% more updates in tiles of
 /// this size. That pays where a batch keeps a pool busy (journal/two-rounds-per-exchange.md).
 constexpr double kMinTwoRoundTileCellCount = 500'000;
@@ -148,7 +151,7 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
     if (static_cast<double>(model_box.get_cell_count()) <=
         std::min<double>(kMaxWholeMemberTileCount * tile_cell_count, kMaxTileCellCount)) {
       return {model_box, align_to_blocks(model_box.columns).end, std::max(model_box.rows.end, halo_width), halo_width,
-              update_count};
+              kWholeMemberTaskFactor * update_count};
     }
     tile_cell_count *= kTallTileHeightFactor;
   }
