@@ -20,6 +20,10 @@ NEAP_PARAMETER(Duration, steady_progress_interval, 3s, 1s, 12s);
 NEAP_PARAMETER(Duration, fetch_horizon, 120ms, 1ms, 500ms);
 /// A frame goes to the home of a shared item if fetching it would take over this share of its readers' run time.
 NEAP_PARAMETER(double, max_shared_fetch_share, 0.125, 0.001, 1000);
+/// Keyed frames that feed other anchors overtake those that do not, if they are fewer than this many levels deeper.
+NEAP_PARAMETER(uint32_t, keyed_lookahead_depth, 3, 0, 16);
+/// The copies for this many of the next keyed frames of each worker are fetched while earlier frames run.
+NEAP_PARAMETER(size_t, keyed_prefetch_count_per_worker, 48, 0, 128);
 /// Bounds the frames that fetch their items at once, for very short tasks.
 NEAP_PARAMETER(size_t, max_fetch_count_per_worker, 512, 2, 2048);
 /// Bounds the memory of results whose frames wait for a failover.

@@ -7,6 +7,9 @@ namespace {
 
 /// What an anchor's frames, its directory entry and the redirection of its tokens cost.
 constexpr double kAnchorOverheadBytes = 4096;
+/// The readers of a common item soon read others, or end. At their full bytes, their edges make plans move so many
+/// anchors that the program slows down (journal/shared-reads.md).
+constexpr double kPathEdgeWeight = 0.125;
 constexpr double kMinPrefetchTimeoutS = 3;
 
 }  // namespace
@@ -90,6 +93,44 @@ void PlanBuilder::add_edges() {
     }
   }
   placement::remove_hub_edges(snapshot_, 2 * kMaxNeighbourCount);
+  add_read_edges();
+}
+
+void PlanBuilder::add_read_edges() {
+  struct Users {
+    std::optional<uint32_t> writer;
+    std::vector<std::pair<uint32_t, double>> readers;  ///< With their mean bytes for each round.
+  };
+  absl::btree_map<uint32_t, Users> items;
+  for (uint32_t anchor = 0; anchor < loads_.size(); ++anchor) {
+    const RecentItems& recent = loads_[anchor]->recent_items;
+    const double read_count = static_cast<double>(
+        std::ssize(recent.entries) - std::ranges::count(recent.entries, 0U, &RecentItems::Entry::version_hash));
+    for (const auto [item_hash, version_hash] : recent.entries) {
+      if (version_hash == 0) {
+        items[item_hash].writer = anchor;
+      } else {
+        items[item_hash].readers.emplace_back(anchor, recent.new_bytes / read_count);
+      }
+    }
+  }
+  for (uint32_t anchor = 0; anchor < loads_.size() && !items.empty(); ++anchor) {
+    if (const auto item = items.find(hash_item_id(loads_[anchor]->id)); item != items.end()) {
+      item->second.writer = anchor;
+    }
+  }
+  // An item crosses a link once for each further site that reads it. A path through its readers has as many cut edges,
+  // if each site's readers are consecutive. A few readers of an item that is being rewritten are its writer's
+  // neighbours.
+  for (const auto& [writer, readers] : std::views::values(items)) {
+    const bool is_star = writer && readers.size() <= kMaxNeighbourCount;
+    for (size_t index = is_star ? 0 : 1; index < readers.size(); ++index) {
+      const auto [reader, byte_count] = readers[index];
+      if (const uint32_t other = is_star ? *writer : readers[index - 1].first; other != reader) {
+        placement::add_edge(snapshot_, reader, other, (is_star ? 1 : kPathEdgeWeight) * byte_count);
+      }
+    }
+  }
 }
 
 void PlanBuilder::subtract_part_loads(double default_work_s) {

@@ -26,6 +26,8 @@ class PlanBuilder {
  private:
   void add_anchors();
   void add_edges();
+  /// Adds the edges for the private items that several anchors use.
+  void add_read_edges();
   /// Makes the loads of the sites those of their other anchors.
   void subtract_part_loads(double default_work_s);
 

@@ -36,6 +36,20 @@ struct ReadItem {
   uint32_t byte_count = 0;
 };
 
+/// The large private items that an anchor's last frames have declared, apart from the anchor itself. Anchors that read
+/// the same ones share their copies if they are on one site.
+struct RecentItems {
+  struct Entry {
+    uint32_t item_hash = 0;
+    uint32_t version_hash = 0;  ///< Of the value that was read, or 0 for a write.
+  };
+
+  std::vector<Entry> entries;  ///< The most recent is last.
+  uint32_t new_bytes = 0;      ///< Of the values that the last frame read, and no earlier one.
+};
+
+inline uint32_t hash_item_id(const ItemId& id) { return static_cast<uint32_t>(derive_uid({id.low, id.index}, 0).low); }
+
 /// An anchor, as a plan sees it.
 struct AnchorLoad {
   ItemId id;
@@ -48,6 +62,7 @@ struct AnchorLoad {
   uint32_t token_bytes = 0;  ///< The mean for each neighbour.
   std::vector<uint64_t> neighbour_indexes = {};
   std::vector<ItemId> joined_neighbours = {};  ///< Those in other collections.
+  RecentItems recent_items = {};               ///< Empty if its last frame has read no new value.
 };
 
 /// How the run times of the anchors from one shard have changed by their move.

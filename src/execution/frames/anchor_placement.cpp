@@ -19,6 +19,7 @@ constexpr uint32_t kColdRunCount = 8;
 constexpr uint32_t kComparedRunCount = 16;
 /// An anchor with more frames consumes a backlog, which its producers must not lengthen.
 constexpr uint32_t kMaxStepFrameCount = 4;
+constexpr size_t kMaxRecentItemCount = 32;
 constexpr size_t kMinJoiningReceiverCount = 3;
 constexpr size_t kMaxUnjoinedPairCount = 4096;
 
@@ -67,6 +68,36 @@ void AnchorPlacement::record_reads(const ItemId& anchor, std::span<const ItemSna
   }
   if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor)) {
     entry->profile.read_item = largest;
+    record_private_items(anchor, entry->recent_items, items);
+  }
+}
+
+void AnchorPlacement::record_private_items(const ItemId& id, RecentItems& recent, std::span<const ItemSnapshot> items) {
+  recent.new_bytes = 0;
+  for (const ItemSnapshot& snapshot : items.first(items.size() <= kMaxRecentItemCount ? items.size() : 0)) {
+    const ItemId& item_id = snapshot.access.item;
+    const Item* item = item_id != id && !is_shared_item(item_id) && snapshot.body.size() >= kMinReadItemBytes
+                           ? items_.find_item(item_id)
+                           : nullptr;
+    if (item == nullptr) {
+      continue;
+    }
+    const bool is_read = snapshot.access.mode == AccessMode::kRead;
+    RecentItems::Entry entry{hash_item_id(item_id),
+                             is_read ? static_cast<uint32_t>(item->state.value.version.high) | 1U : 0};
+    bool is_new = is_read;
+    if (const auto old = std::ranges::find(recent.entries, entry.item_hash, &RecentItems::Entry::item_hash);
+        old != recent.entries.end()) {
+      // An item that the anchor also writes is here already.
+      entry.version_hash = old->version_hash == 0 ? 0 : entry.version_hash;
+      is_new = is_read && entry.version_hash != old->version_hash;
+      recent.entries.erase(old);
+    } else if (recent.entries.size() == kMaxRecentItemCount) {
+      recent.entries.erase(recent.entries.begin());
+    }
+    recent.entries.push_back(entry);
+    recent.new_bytes +=
+        is_new ? std::min<size_t>(snapshot.body.size(), snapshot.access.end - snapshot.access.begin) : 0;
   }
 }
 
@@ -216,7 +247,8 @@ std::vector<AnchorLoad> AnchorPlacement::list_loads(CollectionKey key, size_t ma
       loads.push_back({id, static_cast<float>(work_s), attachment.weight, anchor->profile.progress_step,
                        anchor->profile.thread_count, static_cast<uint32_t>(get_body_size(id)),
                        anchor->profile.read_item, static_cast<uint32_t>(attachment.token_bytes),
-                       attachment.neighbour_indexes, list_joined_neighbours(id, *anchor)});
+                       attachment.neighbour_indexes, list_joined_neighbours(id, *anchor),
+                       anchor->recent_items.new_bytes > 0 ? anchor->recent_items : RecentItems()});
     }
   }
   return loads;
@@ -245,6 +277,7 @@ MovedAnchor AnchorPlacement::export_anchor(const ItemId& id, AnchorTable::Anchor
   if (const CollectionKey key = get_loads().find_key(id); key != id.low) {
     *moved.joined_key = key;
   }
+  *moved.recent_items = std::move(anchor.recent_items);
   AnchorProfile& profile = moved.profile->emplace(anchor.profile);
   if (anchor.sample_count > 0) {
     profile.source_shard = shard_.get_id();
@@ -267,6 +300,7 @@ void AnchorPlacement::import_anchor(const ItemId& anchor, MovedAnchor moved) {
   anchors_.put_attachment(anchor, std::move(moved.attachment));
   if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor); entry != nullptr && *moved.profile) {
     entry->profile = **moved.profile;
+    entry->recent_items = std::move(*moved.recent_items);
     entry->attachment.run_time_ns =
         scale_time(Duration(entry->profile.source_run_time_ns), entry->profile.source_speed / get_loads().get_speed())
             .count();

@@ -25,6 +25,7 @@ struct MovedAnchor {
   std::vector<ShardId> neighbour_shards;
   AppendedField<std::optional<AnchorProfile>> profile = {};
   AppendedField<std::optional<CollectionKey>> joined_key = {};
+  AppendedField<RecentItems> recent_items = {};
 };
 
 /// The frames on one anchor that one task has run.
@@ -71,6 +72,7 @@ class AnchorPlacement {
   /// Returns whether `other` is another anchor of the same collection, or of one that is joined with it.
   bool is_sibling(const ItemId& anchor, const ItemId& other) const;
   std::vector<ItemId> list_joined_neighbours(const ItemId& id, const AnchorTable::Anchor& anchor) const;
+  void record_private_items(const ItemId& id, RecentItems& recent, std::span<const ItemSnapshot> items);
   void record_foreign_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedTokenSize> tokens);
   void record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedTokenSize> tokens);
   void record_peers(const ItemId& id, std::span<const KeyedTokenSize> tokens);

@@ -55,6 +55,7 @@ class AnchorTable {
     absl::btree_set<FrameId> waiting_frames;
     /// As AnchorAttachment::neighbour_indexes, for other collections. They count only once those are joined.
     std::vector<ItemId> foreign_receivers;
+    RecentItems recent_items;
     uint32_t local_run_count = 0;
     uint32_t sample_count = 0;  ///< Of the local runs in its mean run time.
     TimePoint last_run_time;

@@ -495,6 +495,24 @@ bool FrameGraph::forward_reader(Frame& frame) {
   return home != kNoShard;
 }
 
+void FrameGraph::prefetch_reads(const ItemId& anchor, size_t frame_count) {
+  if (platform_.is_under_memory_pressure()) {
+    return;
+  }
+  ready_queue_.visit_keyed_frames(anchor.low, [&](const Frame& frame) {
+    if (frame_count-- == 0) {
+      return false;
+    }
+    for (const abi::Access& access : frame.header.spec.accesses) {
+      if (access == abi::Access{access.item} && !is_shared_item(access.item) &&
+          access.item.directory_shard > kCatalogShardCount && !items_.is_owned(access.item)) {
+        items_.request_permission(items_.get_item(access.item), Permission::kRead);
+      }
+    }
+    return true;
+  });
+}
+
 void FrameGraph::convert_to_update(Frame& frame, const abi::Access& write) {
   ReadyFrame update{frame.header, std::move(frame.slots)};
   erase_frame(frame);

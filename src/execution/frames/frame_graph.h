@@ -54,6 +54,8 @@ class FrameGraph : private ItemSpaceHost {
   bool forward_update(Frame& frame);
   /// Sends a frame that was taken from the ready queue to the home of its large read, and returns whether it did.
   bool forward_reader(Frame& frame);
+  /// Requests the copies of private items that the next `frame_count` ready frames of the collection of `anchor` lack.
+  void prefetch_reads(const ItemId& anchor, size_t frame_count);
   /// Turns a continuation frame into an update that declares `write`, and sends it to the owner of that item.
   void convert_to_update(Frame& frame, const abi::Access& write);
   /// Takes from the ready queue the updates of up to half of the items that have any, for send_frames(). Those of

@@ -19,6 +19,10 @@ constexpr Duration kNegligibleFetchTime = 4ms;
 constexpr size_t kMaxRoutedCountPerStep = 64;
 constexpr size_t kMaxDescribedRunCount = 3;
 
+bool is_private_read(const abi::Access& access) {
+  return access.mode == AccessMode::kRead && !is_shared_item(access.item);
+}
+
 }  // namespace
 
 Accessor FrameRunner::get_accessor(const Frame& frame) {
@@ -142,6 +146,10 @@ bool FrameRunner::submit_next_task() {
   const uint32_t microthread = run.frame.header.spec.microthread;
   const bool should_prefetch = run.has_fetched && run.frame.header.kind == FrameKind::kContinuation &&
                                !fusion_.is_fusible(run.frame) && runnable_runs_.empty() && fetching_count_ == 0;
+  if (const FrameHeader& header = run.frame.header;
+      header.kind == FrameKind::kKeyed && std::ranges::any_of(header.spec.accesses, is_private_read)) {
+    graph_.prefetch_reads(header.anchor, parameters::keyed_prefetch_count_per_worker * dispatcher_.get_worker_count());
+  }
   submit_task(run, dispatcher_.get_executor().can_fuse_tasks());
   // The executor may take no further task until this one ends, and the next of its kind is likely to wait too.
   const auto is_similar = [=](const Frame& frame) { return frame.header.spec.microthread == microthread; };
@@ -426,9 +434,7 @@ void FrameRunner::request_loans(const FrameSpec& spec) {
     return;
   }
   for (const abi::Access& access : spec.accesses) {
-    const Item* item = access.mode == AccessMode::kRead && !is_shared_item(access.item)
-                           ? graph_.get_items().find_item(access.item)
-                           : nullptr;
+    const Item* item = is_private_read(access) ? graph_.get_items().find_item(access.item) : nullptr;
     if (item != nullptr && !item->state.is_owned && item->body_handle &&
         item->body.size() >= link_.get_platform().limits->min_lineage_bytes &&
         !lineage_.get_bodies().find_body(item->body)) {

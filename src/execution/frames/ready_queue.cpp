@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "execution/frames/read_router.h"
+#include "parameters/execution.h"
 
 namespace neap {
 namespace {
@@ -52,9 +53,11 @@ void group_by_shared_reads(std::deque<Frame*>& frames) {
 
 }  // namespace
 
-ReadyQueue::KeyedFrames::key_type ReadyQueue::make_key(const Frame& frame) {
+ReadyQueue::KeyedFrames::key_type ReadyQueue::make_key(const Frame& frame) const {
   const ItemId& anchor = frame.header.anchor;
-  return {anchor.low, frame.depth, frame.is_interior, anchor.index, frame.header.id};
+  const bool is_deferred = is_deferred_[frame.header.spec.microthread % is_deferred_.size()];
+  return {anchor.low, frame.depth + (is_deferred ? parameters::keyed_lookahead_depth : 0), frame.is_interior,
+          anchor.index, frame.header.id};
 }
 
 bool ReadyQueue::take_keyed_frame(const Frame& frame) {
@@ -79,6 +82,21 @@ void ReadyQueue::push_frame(Frame& frame) {
   }
 }
 
+void ReadyQueue::record_receivers(size_t microthread_index, const TaskResult& result) {
+  const auto is_for_first_anchor = [&](const KeyedToken& token) {
+    return token.anchor == result.keyed_tokens[0].anchor;
+  };
+  feeds_others_[microthread_index] = feeds_others_[microthread_index] || !result.frames.empty() ||
+                                     !result.tokens.empty() ||
+                                     !std::ranges::all_of(result.keyed_tokens, is_for_first_anchor);
+  if (is_deferred_[microthread_index] == feeds_others_[microthread_index]) {
+    is_deferred_.flip(microthread_index);
+    for (const auto& [key, frame] : std::exchange(keyed_, {})) {
+      keyed_[make_key(*frame)] = frame;
+    }
+  }
+}
+
 void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
   if (result.is_fused()) {  // Its net effects say nothing about `microthread`.
     entry_split_count_ = 0;
@@ -88,6 +106,7 @@ void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
   }
   const size_t index = microthread % is_producer_.size();
   const Duration run_time(result.run_time_ns);
+  record_receivers(index, result);
   is_producer_[index] = result.frames.size() + result.keyed_tokens.size() > 1;
   is_quick_split_[index] =
       result.frames.size() > 1 && result.writes.empty() && result.keyed_tokens.empty() && run_time < kMaxQuickSplitTime;

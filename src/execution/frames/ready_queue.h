@@ -15,6 +15,7 @@ namespace neap {
 /// The ready frames of one attempt in one shard, in the order in which they run there:
 ///   1. updates and joins, oldest first: others wait for them, and they release memory;
 ///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind.
+///      A frame that feeds only its own anchor counts as a little deeper, so the critical path runs ahead of the bulk.
 ///      Of one depth, those that feed other shards are first. Each step of a stencil lets one spawned frame
 ///      overtake it, if that may be about to create a tile;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
@@ -81,7 +82,8 @@ class ReadyQueue {
   /// By collection, depth, Frame::is_interior, index and frame id.
   using KeyedFrames = absl::btree_map<std::tuple<uint64_t, uint64_t, bool, uint64_t, FrameId>, Frame*>;
 
-  static KeyedFrames::key_type make_key(const Frame& frame);
+  KeyedFrames::key_type make_key(const Frame& frame) const;
+  void record_receivers(size_t microthread_index, const TaskResult& result);
   KeyedFrames::const_iterator find_keyed_frame(uint64_t collection) const;
   /// Thieves get a backlog of joins before the frames that those spawn, whose tokens would all come back here.
   bool is_oldest_a_join() const;
@@ -103,6 +105,8 @@ class ReadyQueue {
   std::bitset<256> is_producer_;     ///< By microthread modulo its size: whether the last task fed several frames.
   std::bitset<256> is_quick_split_;  ///< Likewise: whether that task was also short and wrote nothing.
   std::bitset<256> can_wait_;        ///< Likewise: whether that task was long and sent no keyed token.
+  std::bitset<256> feeds_others_;    ///< Likewise: whether any task fed a continuation frame, or several anchors.
+  std::bitset<256> is_deferred_;     ///< Likewise: whether tasks have run, and none did that.
   uint64_t tasks_since_long_task_ = 0;
   uint64_t tasks_since_long_leaf_ = UINT32_MAX;
   uint32_t leaf_microthread_ = 0;
