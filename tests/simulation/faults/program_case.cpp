@@ -74,12 +74,12 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 }
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
-  for (const std::string name :
-       {"account_transfers", "accumulation_rounds", "checked_values", "contended_arrays", "contended_writers",
-        "element_reuse",     "fast_producer",       "fibonacci",      "hashed_ring",      "hot_items",
-        "invalid_programs",  "job_queue",           "long_chains",    "mixed_rounds",     "named_item_programs",
-        "named_operations",  "racy_accesses",       "random_program", "stencil",          "transaction_cases",
-        "varying_fan_out"}) {
+  for (const std::string name : {"account_transfers", "accumulation_rounds", "checked_values", "cholesky",
+                                 "contended_arrays",  "contended_writers",   "element_reuse",  "fast_producer",
+                                 "fibonacci",         "hashed_ring",         "hot_items",      "invalid_programs",
+                                 "job_queue",         "long_chains",         "mixed_rounds",   "named_item_programs",
+                                 "named_operations",  "racy_accesses",       "random_program", "read_shapes",
+                                 "stencil",           "transaction_cases",   "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -242,6 +242,26 @@ ProgramCase ProgramGenerator::draw_stencil() {
   }
   const uint32_t cell_count = random_.draw_value({4, 600});
   return compare_with_single_machine(make_case("stencil", tile_count, cell_count, random_.draw_count(2, 12)));
+}
+
+ProgramCase ProgramGenerator::draw_read_shape() {
+  if (random_.draw_chance(0.6)) {
+    is_durable_ = is_durable_ && random_.draw_chance(0.3);  // Only recomputable shards take loans.
+    return compare_with_single_machine(make_case("cholesky", random_.draw_count(4, 10), random_.draw_value({24, 48})));
+  }
+  if (random_.draw_chance(0.5)) {
+    return compare_with_single_machine(make_case("read_shapes", "ring", random_.draw_count(9, 30),
+                                                 random_.draw_count(4, 12), random_.draw_value({4, 600}),
+                                                 random_.draw_count(2, 3)));
+  }
+  const uint32_t input_count = random_.draw_count(4, 12);
+  ProgramCase program = make_case("read_shapes", "scattered", random_.draw_count(20, 80), input_count);
+  for (uint32_t index = 0; index < input_count; ++index) {
+    add_input(program, std::to_string(index),
+              Buffer::copy_from(std::string(size_t{128} << 10U, static_cast<char>(index))),
+              /*is_referenced=*/false);
+  }
+  return compare_with_single_machine(std::move(program));
 }
 
 ProgramCase ProgramGenerator::draw_verified_program() {

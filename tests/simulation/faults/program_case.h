@@ -59,6 +59,8 @@ class ProgramGenerator {
                    uint32_t key_count);
 
   ProgramCase draw_program();
+  /// Makes draw_program() return only programs whose placement depends on their reads.
+  void select_read_shapes() { generators_ = {&ProgramGenerator::draw_read_shape}; }
   ProgramCase draw_recomputable_program() {
     const double probability = std::exchange(durable_probability_, 0);
     ProgramCase program = draw_program();
@@ -99,6 +101,7 @@ class ProgramGenerator {
   ProgramCase draw_fork_join();
   ProgramCase draw_stencil();
   ProgramCase draw_named_operations();
+  ProgramCase draw_read_shape();
   ProgramCase draw_await();
   ProgramCase draw_race();
   ProgramCase draw_invalid_program();

@@ -191,6 +191,9 @@ class Scenario {
                     return faulty_site_.is_valid_refusal(program, reason, monitor_.get_newest_view());
                   }),
         items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
+    if (is_in_range(seed, SeedRange::kReadShapes)) {
+      generator_.select_read_shapes();
+    }
     if (is_in_range(seed, SeedRange::kDiskWithdrawals)) {
       injector_.enable_disk_withdrawals();
     }

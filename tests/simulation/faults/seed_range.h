@@ -18,6 +18,7 @@ enum class SeedRange : uint8_t {
   kParameters = 22,          ///< The tuning parameters are random; see random_parameters.h.
   kVerifiedParameters = 23,  ///< Both kVerification and kParameters.
   kContention = 24,          ///< Frames of any length are referred to contended items, and named items take deltas.
+  kReadShapes = 26,          ///< Programs read each other's copies, scatter their reads of inputs, or join collections.
   kDiskWithdrawals = 34,     ///< Sites also report stalled disks; see membership/disk_withdrawal.h.
   kActiveBackups = 40,       ///< As kVerification, but with active backups, programs of all kinds and a faulty site.
   kActiveBackupParameters = 41,  ///< Both kActiveBackups and kParameters, and so also the branches of large pools.

@@ -1,5 +1,6 @@
 // Placement by what tasks read: shared items, copies of private ones, and the tokens of other collections.
 #include "dataflow_fixture.h"
+#include "scheduler/plan_builder.h"
 
 namespace neap {
 namespace {
@@ -88,6 +89,30 @@ TEST(ReadCopies, TheirOwnersLendThemAndACrashOfAnySiteLosesNothing) {
     EXPECT_EQ(fixture.wait_for_output(program), expected_output) << "site " << victim;
     EXPECT_EQ(get_program(fixture.client, program).attempt_number, 1) << "site " << victim;
   }
+}
+
+TEST(ReadEdges, ReadersAreNextToTheWriterOrElseToEachOther) {
+  const auto make_id = [](uint64_t index) { return ItemId{1, 2, index, ItemKind::kElement}; };
+  const auto make_reader = [&](uint64_t index, uint64_t read_index) {
+    return AnchorLoad{
+        .id = make_id(index), .work_s = 0.01F, .recent_items = {{{hash_item_id(make_id(read_index)), 1}}, 80'000}};
+  };
+  // Anchors 1 and 2 read anchor 0, and the others an item that has no frames.
+  const std::vector<Participant> participants{{1,
+                                               {.core_count = 1},
+                                               {{{make_id(0), 0.01F},
+                                                 make_reader(1, 0),
+                                                 make_reader(2, 0),
+                                                 make_reader(3, 9),
+                                                 make_reader(4, 9),
+                                                 make_reader(5, 9)}}}};
+  PlanBuilder builder({}, participants, parameters::placement_model);
+  std::vector<std::vector<uint32_t>> neighbours;
+  for (const placement::Anchor& anchor : builder.get_snapshot().anchors) {
+    std::ranges::transform(anchor.edges, std::back_inserter(neighbours.emplace_back()), &placement::Edge::anchor);
+  }
+  EXPECT_EQ(neighbours, (std::vector<std::vector<uint32_t>>{{1, 2}, {0}, {0}, {4}, {3, 5}, {4}}));
+  EXPECT_EQ(builder.get_snapshot().anchors[1].edges[0].byte_count, 80'000);
 }
 
 TEST(JoinedCollections, ARingInSeveralCollectionsSendsAboutAsMuchAsInOne) {

@@ -27,6 +27,13 @@ TEST(ExamplesKnownBug, AShuffleFetchesFewBucketsTwice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_efficiency, 0.5), "min_efficiency");
 }
 
+TEST(Examples, ACholeskyFactorizationOverlapsItsReadsAndSendsNoneToBackups) {
+  ExampleReport report = simulate_example({.name = "cholesky", .site_count = 8, .duration_s = 3});
+  constexpr double kTileBytes = 384 * 384 * 8;
+  EXPECT_LT(report.counters["sent_log_bytes"], report.counters["copied_item_count"] * kTileBytes / 4);
+  EXPECT_GT(report.efficiency, 0.55);  // Frames that fetch only in their turn give 0.50 to 0.55.
+}
+
 TEST(Examples, TheChainsOfAPipelineEndTogether) {
   EXPECT_GT(simulate_example({.name = "pipeline", .site_count = 16, .duration_s = 2, .speed_ratio = 2}).efficiency,
             0.75);

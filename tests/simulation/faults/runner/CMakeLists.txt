@@ -24,6 +24,7 @@ add_test(NAME FaultSimulation.ParameterSeeds COMMAND simulate_faults --first-see
 add_test(NAME FaultSimulation.VerifiedParameterSeeds COMMAND simulate_faults --first-seed 23000000000 --seed-count 250)
 set(first_contention_seed 24000000000)
 add_test(NAME FaultSimulation.ContentionSeeds COMMAND simulate_faults --first-seed ${first_contention_seed} --seed-count 250)
+add_test(NAME FaultSimulation.ReadShapeSeeds COMMAND simulate_faults --first-seed 26000000000 --seed-count 150)
 add_test(NAME FaultSimulation.DiskWithdrawalSeeds COMMAND simulate_faults --first-seed 34000000000 --seed-count 150)
 set(first_active_backup_seed 40000000000)
 add_test(NAME FaultSimulation.ActiveBackupSeeds COMMAND simulate_faults --first-seed ${first_active_backup_seed} --seed-count 150)
