@@ -88,6 +88,7 @@ StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& ov
   for (int step = 0; step < step_count_; ++step) {
     coefficients_[step] =
         step == 0 || round.plan.whole_window ? compute_coefficients(round.plan, step) : coefficients_[0];
+    step_columns_[step] = align_to_blocks(dilate(strip.output.columns, step_count_ - step));
   }
 }
 
@@ -193,28 +194,32 @@ void StripPass::exchange_cut_rows(int step, int row) {
   }
 }
 
+template <bool kIsPlain>
 [[gnu::always_inline]] inline void StripPass::advance_step(int step, int row, PrefetchRange prefetch_range) {
-  // The cells on which the output still depends.
-  const int margin = step_count_ - step;
-  const Box box{align_to_blocks(dilate(strip_.output.columns, margin)), dilate(get_range_rows(), margin)};
   const Row& north = get_row(row - 1);
   const Row& centre = get_row(row);
-  const Interval north_columns = box.rows.contains(row - 1) ? intersect(north.active_columns, box.columns) : Interval{};
-  const Interval columns = box.rows.contains(row) ? intersect(centre.active_columns, box.columns) : Interval{};
+  const auto get_columns = [&](const Row& entry, int entry_row) {
+    return kIsPlain || dilate(get_range_rows(), step_count_ - step).contains(entry_row)
+               ? intersect(entry.active_columns, step_columns_[step])
+               : Interval{};
+  };
+  const Interval north_columns = get_columns(north, row - 1);
+  const Interval columns = get_columns(centre, row);
   if (north_columns.is_empty() && columns.is_empty()) {
     return;
   }
-  result_.update_counts.computed += is_counted(step, row) ? columns.get_length() : 0;
-  const bool has_boundary = !north.boundary_cells.empty() && !north_columns.is_empty();
+  const bool is_north_counted = kIsPlain || is_counted(step, row - 1);
+  result_.update_counts.computed += kIsPlain || is_counted(step, row) ? columns.get_length() : 0;
+  const bool has_boundary = !kIsPlain && !north.boundary_cells.empty() && !north_columns.is_empty();
   if (has_boundary) {
     save_boundary_peaks(north);
   }
   const RowKernels& kernels = round_.kernels;
   auto* advance = kernels.advance_rows;
-  if (round_.plan.has_unequal_steps() && !north_columns.is_empty()) [[unlikely]] {
+  if (!kIsPlain && round_.plan.has_unequal_steps() && !north_columns.is_empty()) {
     set_step_rain(step, row - 1, north_columns);
   }
-  if (step == 0 && round_.plan.whole_window && std::fmod(round_.plan.count_earlier_steps(), 1) > 0) [[unlikely]] {
+  if (!kIsPlain && step == 0 && round_.plan.whole_window && std::fmod(round_.plan.count_earlier_steps(), 1) > 0) {
     advance = kernels.resume_rows;
   }
   if (prefetch_range.begin == prefetch_range.end) {  // The kernel's loops prefetch even then.
@@ -226,13 +231,38 @@ void StripPass::exchange_cut_rows(int step, int row) {
     subtract_losses_from_depths(step, row - 1, north_columns);
   }
   if (has_boundary) {
-    apply_boundaries(step, north, is_counted(step, row - 1));
+    apply_boundaries(step, north, is_north_counted);
   }
-  if (!north.outlets.empty() && is_counted(step, row - 1)) {
+  if (!north.outlets.empty() && is_north_counted) {
     sum_outflow(step, north);
   }
-  if (!north.probes.empty() && is_counted(step, row - 1)) {
+  if (!north.probes.empty() && is_north_counted) {
     sample_probes(step + 1, north);
+  }
+}
+
+[[gnu::noinline]] void StripPass::advance_plain_steps(int row, const PrefetchRanges& ranges) {
+  for (int step = 0; step < step_count_; ++step) {
+    advance_step<true>(step, row - step, step < std::ssize(ranges) ? ranges[step] : PrefetchRange{});
+  }
+}
+
+void StripPass::advance_steps(int row, const PrefetchRanges& ranges) {
+  const int stored_row = row - step_count_;
+  if (stored_row >= begin_.row && row < get_cut_row(end_, 0) && !round_.plan.has_unequal_steps() &&
+      round_.input.boundary_cells.empty()) {
+    return advance_plain_steps(row, ranges);
+  }
+  const bool is_near_cut = uses_end_cut_ || (begin_.cut != nullptr && stored_row < begin_.row);
+  for (int step = 0; step < step_count_; ++step) {
+    const int centre_row = row - step;
+    if (is_near_cut) {
+      if (uses_end_cut_ && centre_row >= get_cut_row(end_, step) + CutRows::kRowCountPerStep) {
+        continue;
+      }
+      exchange_cut_rows(step, centre_row);
+    }
+    advance_step<false>(step, centre_row, step < std::ssize(ranges) ? ranges[step] : PrefetchRange{});
   }
 }
 
@@ -321,21 +351,19 @@ void StripPass::store_next_halos(int row) {
   }
 }
 
-void StripPass::save_sent_cells(int row) {
+void StripPass::save_old_flow(int row, SentHalo& halo) {
+  const Interval columns = intersect(halo.box.columns, strip_.owned.columns);
+  if (!halo.box.rows.contains(row) || columns.is_empty()) {
+    return;
+  }
   const Row& entry = get_row(row);
-  for (SentHalo& halo : round_.sent_halos) {
-    const Interval columns = intersect(halo.box.columns, strip_.owned.columns);
-    if (!halo.box.rows.contains(row) || columns.is_empty()) {
-      continue;
-    }
-    const bool is_loaded = intersect(columns, entry.changed_columns) == columns;
-    for (const Plane plane : kFlowPlanes) {
-      Word* words = halo.get_words(plane, columns.begin, row);
-      if (is_loaded) {
-        copy_words(words, get_plane_bytes(*entry.buffer, plane, get_index(columns.begin)), columns.get_length());
-      } else {
-        round_.old_state.copy_row(plane, columns, row, words);
-      }
+  const bool is_loaded = intersect(columns, entry.changed_columns) == columns;
+  for (const Plane plane : kFlowPlanes) {
+    Word* words = halo.get_words(plane, columns.begin, row);
+    if (is_loaded) {
+      copy_words(words, get_plane_bytes(*entry.buffer, plane, get_index(columns.begin)), columns.get_length());
+    } else {
+      round_.old_state.copy_row(plane, columns, row, words);
     }
   }
 }
@@ -361,14 +389,6 @@ void StripPass::subtract_sent_cells(int row) {
       for (int index = 0; index < columns.get_length(); ++index) {
         words[index] = read_rounded_word(source, index, plane) - words[index];
       }
-    }
-  }
-}
-
-void StripPass::save_overwritten_cells(int row) {
-  if (const auto [columns, rows] = next_overwritten_.box; rows.contains(row)) {
-    for (const Plane plane : kFlowPlanes) {
-      round_.old_state.copy_row(plane, columns, row, next_overwritten_.get_words(plane, columns.begin, row));
     }
   }
 }
@@ -445,10 +465,10 @@ std::vector<Arrival> StripPass::advance_rows(RowBound begin, const std::function
     }
     const bool is_release_row = releases_rows && row % kReleaseRowCount == 0;
     if (get_range_rows().contains(row)) {
-      if (round_.is_first_of_task) {
-        save_sent_cells(row);
+      for (SentHalo& halo : round_.is_first_of_task ? round_.sent_halos : std::span<SentHalo>()) {
+        save_old_flow(row, halo);
       }
-      save_overwritten_cells(row);
+      save_old_flow(row, next_overwritten_);
       if (is_release_row) {
         release_loaded_rows(row);
       }
@@ -456,17 +476,7 @@ std::vector<Arrival> StripPass::advance_rows(RowBound begin, const std::function
     const int stored_row = row - step_count_ - 1;
     const PrefetchRanges ranges = list_prefetch_ranges(row + 1, stored_row);
     prefetch_halos(row + 1, stored_row);
-    const bool is_near_cut = uses_end_cut_ || (begin.cut != nullptr && stored_row < begin.row);
-    for (int step = 0; step < step_count_; ++step) {
-      const int centre_row = row - 1 - step;
-      if (is_near_cut) {
-        if (uses_end_cut_ && centre_row >= get_cut_row(end_, step) + CutRows::kRowCountPerStep) {
-          continue;
-        }
-        exchange_cut_rows(step, centre_row);
-      }
-      advance_step(step, centre_row, step < std::ssize(ranges) ? ranges[step] : PrefetchRange{});
-    }
+    advance_steps(row - 1, ranges);
     if (begin.cut != nullptr && stored_row == begin.row - 1) {
       begin.cut->mark_complete();
     }

@@ -89,16 +89,20 @@ class StripPass {
   /// Loads and saves the input of `step` if `row` is at a cut.
   void exchange_cut_rows(int step, int row);
   /// Moves `step` to `row`, which completes it in the row before.
+  /// A *plain* step is inside the range, and has equal lengths and no boundary, which saves most of its checks.
+  template <bool kIsPlain>
   void advance_step(int step, int row, PrefetchRange prefetch_range);
+  /// These two move the first step to `row`, and each further one to the row before.
+  void advance_steps(int row, const PrefetchRanges& ranges);
+  void advance_plain_steps(int row, const PrefetchRanges& ranges);
   /// Returns a state that stores the changed cells with their old values.
   const StateView& copy_unchanged_cells(int row);
   void store_row(int row);
   void store_own_cells(int row);
   void store_next_halos(int row);
-  /// These two set a row of the sent halos to its old flow once it is loaded, and to its change once it is stored.
-  void save_sent_cells(int row);
+  /// These two set a row of a halo to its old flow once it is loaded, and to its change once it is stored.
+  void save_old_flow(int row, SentHalo& halo);
   void subtract_sent_cells(int row);
-  void save_overwritten_cells(int row);
   /// These two release the range's rows before `row`, which the pass has just left in the cache.
   void release_loaded_rows(int row) const;
   void release_state_rows(const StateView& state, int row) const;
@@ -142,6 +146,7 @@ class StripPass {
   int step_count_;
   std::array<StepCoefficients, kMaxStepsPerRound> coefficients_;  ///< By step.
   std::array<float, kMaxStepsPerRound + 1> time_fractions_;  ///< Of the round, before each step and after the last.
+  std::array<Interval, kMaxStepsPerRound> step_columns_;     ///< Those on which the output still depends.
   Box bed_box_;
   /// The column of index 0 in a buffer. No step writes the first block, so the west edge's faces read 0 there.
   int first_column_;
