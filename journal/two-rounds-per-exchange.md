@@ -43,6 +43,21 @@ computed halos added 0.7. The kernel has 3% more updates there by the count. Its
 
 Equal designs differ by up to 3%. That simulation keeps 89% of the workers busy and awaits no token before the drain, so it cannot show a shorter critical path.
 
+An eighth of the night on **separate machines** (26 of eight cores), one run each on the same machines. All 60 digests of both were equal.
+
+| Two rounds for | The nine largest forecasts | All |
+|---|---|---|
+| Makespan; limit | 335.5 s; 184 s | **322.2 s**; 188 s |
+| Efficiency | 30.6% | 32.3% |
+| For each sequential second: tasks; messages; bytes | 42; 261; 7.4 MB | 29; 202; 7.0 MB |
+| The same: CPU time of workers; daemons; kernel | 1.272; 0.109; 0.111 | 1.250; 0.094; 0.104 |
+| Idle cores | 6.2% | 3.6% |
+
+The run with one round everywhere was not made on those machines. On faster ones an hour earlier it had 86 tasks, 398 messages, and CPU times of 1.309, 0.141 and 0.125.
+
+**Wrong guess: only members that span sites gain, and the workers lose 2%.** On those machines the workers' time fell, probably because each task also costs them interrupts and cold caches. The idle time fell with the number of
+tasks ([worker-cycles.md](worker-cycles.md)). So every tile of the default size in a batch now runs two rounds. A lone forecast has smaller tiles, which would repeat up to 10% more. It keeps one round, and was not measured with two.
+
 ## Members of one tile
 
 Such a member needs no halo and no coordinator, and runs as many rounds as fill its task. It used to decide after each round whether to go on, so no round knew that it was the last. The states were then hashed cold at
@@ -54,7 +69,8 @@ the end, and every second task copied its state into the item. It now takes the 
 | The default tiles of a lone forecast | 15.7 s | 2,637 |
 | One tile, with `task_ms = 60` | 13.4 s | 121 |
 
-Of the remaining 6%, 4 points are the halo between its two strips, which the sequential program also computes but does not count.
+Of the remaining 6%, 4 points are the halo between its two strips, which the sequential program also computes but does not count. One round of the night's smallest members is longer than `task_ms`, so a batch gives
+its whole members tasks of six times that, or two to three rounds. That factor was not measured by itself.
 
 ## Checks
 
