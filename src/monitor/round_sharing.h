@@ -1,5 +1,6 @@
 // Predicts how programs with one deadline divide their cores. The scheduler advances them by equal numbers of rounds
-// (scheduler/time_sharing.cpp), so the share of a program changes with the cost of its rounds and of the others'.
+// (scheduler/time_sharing.h), so the share of a program changes with the cost of its rounds and of the others'. That a
+// small program yields to a large one of a similar length is not modelled: both end near the end of the longer one.
 #pragma once
 
 #include <span>

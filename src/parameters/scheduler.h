@@ -21,6 +21,9 @@ NEAP_PARAMETER(Duration, replay_stall_time, 200ms, 20ms, 2s);
 NEAP_PARAMETER(float, coupled_share_ratio, 8, 1, 64);
 /// A collection with time to spare still runs one round for this many of a whole one that has none.
 NEAP_PARAMETER(double, max_yield_factor, 8, 2, 64);
+/// A critical load counts this fraction of a collection's rounds on top of those that remain. So large collections end
+/// before small ones, and their outputs are read while the pool still computes.
+NEAP_PARAMETER(double, critical_load_offset, 0.2, 0.01, 2);
 /// A collection does not yield to one with over this many times its rounds.
 NEAP_PARAMETER(float, max_yielding_length_ratio, 4, 1, 64);
 /// An idle site probes this many victims without a pause.

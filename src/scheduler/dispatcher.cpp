@@ -242,6 +242,8 @@ void Dispatcher::submit_task(FrameRunner& runner, Task task) {
   task.priority = compute_priority(runner);
   if (task.priority <= kMaxBackfillPriority) {
     backfill_tasks_[task.id] = platform_.loop.get_time();
+  } else if (!backfill_tasks_.empty() && count_local_tasks() > get_worker_count()) {
+    platform_.reach_fault_point("backfill.preempted");
   }
   executor_.submit_task(std::move(task));
 }

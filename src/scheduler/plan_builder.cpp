@@ -11,6 +11,9 @@ constexpr double kAnchorOverheadBytes = 4096;
 /// anchors that the program slows down (journal/shared-reads.md).
 constexpr double kPathEdgeWeight = 0.125;
 constexpr double kMinPrefetchTimeoutS = 3;
+/// Among other work, a spanning collection is planned as if this fraction of its rounds remained. With nearly no load,
+/// it would gather on one site and run its last rounds slowly.
+constexpr double kMinSpanningFraction = 0.05;
 
 }  // namespace
 
@@ -41,6 +44,11 @@ PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Partici
   }
   snapshot_.contention =
       other_work_s > 0 ? other_work_s / (other_work_s + snapshot_.remaining_fraction * collection_work_s_) : 0;
+  if (const double min_fraction = kMinSpanningFraction * snapshot_.contention;
+      request.is_spanning && snapshot_.remaining_fraction < min_fraction) {
+    // The number of rounds that remain stays the same.
+    snapshot_.total_round_count *= std::exchange(snapshot_.remaining_fraction, min_fraction) / min_fraction;
+  }
 }
 
 void PlanBuilder::add_anchors() {

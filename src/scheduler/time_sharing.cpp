@@ -22,12 +22,14 @@ const AnchorLoads& get_loads(const FrameRunner& runner) { return runner.get_grap
 /// `round_time` is that of all parts on the site.
 double compute_critical_load_s(const FrameRunner& runner, Duration round_time) {
   if (runner.get_graph().is_coupled()) {
-    return get_remaining_fraction(runner) * convert_to_seconds(round_time);
+    return (get_remaining_fraction(runner) + parameters::critical_load_offset) * convert_to_seconds(round_time);
   }
   double load_s = 0;
   for (const auto& [key, sum] : get_loads(runner).get_collections()) {
     const auto chain_count = static_cast<double>(key == kIndependentAnchors ? sum.anchor_count : 1);
-    load_s = std::max(load_s, convert_to_seconds(sum.remaining_time) / chain_count);
+    load_s = std::max(
+        load_s, convert_to_seconds(sum.remaining_time + scale_time(sum.run_time, parameters::critical_load_offset)) /
+                    chain_count);
   }
   return load_s;
 }

@@ -86,6 +86,18 @@ class Night {
     return duration;
   }
 
+  /// Submits a forecast of one tile beside the first one, and returns its end time divided by that of the first.
+  double measure_relative_end(int round_count) {
+    const ProgramUid small =
+        fixture_.submit_module("storm_ensemble", {"1", "1", "1", std::to_string(round_count), "1"});
+    const auto get_duration_ms = [this](const ProgramUid& program) {
+      EXPECT_EQ(fixture_.wait_for_output(program), "");
+      const ProgramInfo info = get_program(fixture_.client, program);
+      return static_cast<double>(info.end_unix_ms - info.submit_unix_ms);
+    };
+    return ScaleFixture::record_figure("relative_end", get_duration_ms(small) / get_duration_ms(programs_.front()));
+  }
+
  private:
   SimulatedClusterOptions make_options(uint64_t seed) {
     SimulatedClusterOptions options{.seed = seed, .site_count = size_.initial_site_count, .executor = {}};
@@ -184,6 +196,14 @@ TEST(Night, ALargeForecastSpreadsOverABusyPool) {
                .initial_site_count = 24},
               1);
   EXPECT_LT(night.measure_late_forecast(), 42s);
+}
+
+TEST(Night, ASmallForecastYieldsToALargeOneUnlessItHasFarFewerRounds) {
+  const NightSize size{
+      .forecast_count = 1, .member_count = 4, .largest_tile_count = 4, .round_count = 400, .initial_site_count = 2};
+  // With equal rounds, these would end at about three quarters and an eighth of the large one's time.
+  EXPECT_GT(Night(size, 1).measure_relative_end(300), 1);
+  EXPECT_LT(Night(size, 1).measure_relative_end(50), 0.25);
 }
 
 /// Takes a few minutes.

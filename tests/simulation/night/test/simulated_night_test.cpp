@@ -43,6 +43,12 @@ TEST(SimulatedNight, TilesMoveToNewcomersAfterTheirInputsAndNoAttemptRestarts) {
   EXPECT_EQ(fault_points.value("attempt.restarted", 0), 0);
 }
 
+TEST(SimulatedNight, BackfillPausesForALargeMemberAndIsNotRetried) {
+  const cli::Json fault_points = simulate_night(make_small_night()).at("fault_points");
+  EXPECT_GT(fault_points.value("backfill.preempted", 0), 0);
+  EXPECT_EQ(fault_points.value("retry.completed", 0), 0);
+}
+
 TEST(SimulatedNight, AVerifiedEnsembleRunsEachTaskTwice) {
   NightOptions options = make_small_night();
   options.size = {.cell_count = 4e6, .simulated_s = 2000, .member_count = 3, .forecast_count = 2};
