@@ -1,5 +1,6 @@
 #include "model/tiling.h"
 
+#include <algorithm>
 #include <stdexcept>
 #include <string>
 
@@ -80,6 +81,13 @@ Box Tiling::find_positions(const Box& cells) const {
 }
 
 int Tiling::get_rounds_per_exchange(int steps_per_round) const { return halo_width / get_halo_width(steps_per_round); }
+
+double Tiling::estimate_rounds_per_task(int steps_per_round) const {
+  constexpr double kMaxRoundCount = 4;
+  const double round_update_count = kActiveFraction * static_cast<double>(model_box.get_cell_count()) * steps_per_round;
+  return get_tile_count() > 1 ? get_rounds_per_exchange(steps_per_round)
+                              : std::clamp(task_update_count / round_update_count, 1.0, kMaxRoundCount);
+}
 
 Box Tiling::get_cells(TileIndex tile) const {
   const auto is_in_half = [&](const Box&, TileIndex half_end) { return tile < half_end; };

@@ -33,6 +33,8 @@ struct Tiling {
   [[nodiscard]] Box find_positions(const Box& cells) const;
   [[nodiscard]] TileIndex get_tile_count() const { return find_positions(model_box).get_cell_count(); }
   [[nodiscard]] int get_rounds_per_exchange(int steps_per_round) const;
+  /// The same, except that a lone tile has as many rounds as fit in `task_update_count` once it is wet, up to four.
+  [[nodiscard]] double estimate_rounds_per_task(int steps_per_round) const;
   [[nodiscard]] Box get_cells(TileIndex tile) const;
   /// Returns the cells that a task of `tile` reads.
   [[nodiscard]] Box get_cells_with_halo(TileIndex tile) const;

@@ -37,7 +37,7 @@ void start_attempt(neap::Context& context, neap::Read<std::byte> forecast_input,
                           job.member_index,
                           static_cast<uint32_t>(job.progress.floors.size()),
                           static_cast<uint32_t>(forecast.cycle.initial_states.size()),
-                          tiling.get_tile_count() > 1 ? tiling.get_rounds_per_exchange(forecast.steps_per_round) : 1};
+                          tiling.estimate_rounds_per_task(forecast.steps_per_round)};
   job.cost_profile = cost_profile;
   if (job.completed_units > 0) {
     context.add_progress(0, std::exchange(job.completed_units, 0));  // The attempt repeats that work.

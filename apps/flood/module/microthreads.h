@@ -49,12 +49,12 @@ struct MemberItems {
   int member_index = 0;
   uint32_t restart_count = 0;
   uint32_t initial_flow_count = 0;
-  int rounds_per_exchange = 1;
+  double rounds_per_task = 1;
 
   /// Returns the progress of a tile at `time_s`. The runtime weighs a task's run time by what remains of this, so a
   /// tile whose tasks have two rounds begins at one half.
   [[nodiscard]] double compute_anchor_progress(double time_s) const {
-    return 1 - (1 - time_s / duration_s) / rounds_per_exchange;
+    return 1 - (1 - time_s / duration_s) / rounds_per_task;
   }
 };
 

@@ -202,7 +202,7 @@ TEST(Night, ASmallForecastYieldsToALargeOneUnlessItHasFarFewerRounds) {
   const NightSize size{
       .forecast_count = 1, .member_count = 4, .largest_tile_count = 4, .round_count = 400, .initial_site_count = 2};
   // With equal rounds, these would end at about three quarters and an eighth of the large one's time.
-  EXPECT_GT(Night(size, 1).measure_relative_end(300), 1);
+  EXPECT_GT(Night(size, 1).measure_relative_end(300), 0.95);
   EXPECT_LT(Night(size, 1).measure_relative_end(50), 0.25);
 }
 

@@ -106,7 +106,7 @@ void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, 
                           .interval_count = interval_count,
                           .duration_s = forecast.duration_s,
                           .member_index = member_index,
-                          .rounds_per_exchange = tiling.get_rounds_per_exchange(forecast.steps_per_round)};
+                          .rounds_per_task = tiling.estimate_rounds_per_task(forecast.steps_per_round)};
   MemberJob job{.member_index = member_index,
                 .result = result,
                 .progress = MemberProgress::start_attempt(draw_member(forecast, member_index), {})};
