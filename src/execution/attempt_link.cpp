@@ -143,6 +143,13 @@ void AttemptLink::send_name_registration(std::string name) {
   mark_counts_changed();
 }
 
+void AttemptLink::add_outputs(const Frame& frame, std::span<TaskOutput> outputs) {
+  for ([[maybe_unused]] TaskOutput& output : outputs) {
+    NEAP_DEFECT_FALSIFIES("wrong_output", output.value);
+  }
+  output_spool_->add_outputs(frame, outputs);
+}
+
 void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (!std::exchange(has_committed_task_, true)) {
     add_task_site(membership_.get_local_process().site);
@@ -152,10 +159,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     *state_.entry_site = membership_.get_local_process().site;
     is_state_changed_ = true;
   }
-  for ([[maybe_unused]] TaskOutput& output : result.outputs) {
-    NEAP_DEFECT_FALSIFIES("wrong_output", output.value);
-  }
-  output_spool_->add_outputs(frame, result.outputs);
+  add_outputs(frame, result.outputs);
   for (std::string& name : result.resolved_names) {
     if (auto& names = state_.info.item_names;
         names.size() < AttemptInfo::kMaxItemNameCount && std::ranges::count(names, name) == 0) {

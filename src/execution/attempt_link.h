@@ -87,6 +87,8 @@ class AttemptLink {
   void add_task_site(SiteId site) { is_state_changed_ |= state_.task_sites->insert(site).second; }
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
+  /// The part of record_result() for one call of a fused task.
+  void add_outputs(const Frame& frame, std::span<TaskOutput> outputs);
   /// See dataflow_ledger.h.
   void add_to_balance(uint64_t checksum);
   /// `spool` takes the output of record_result(). It is null during a replay.

@@ -39,7 +39,13 @@ std::optional<std::string> DamageHandler::find_damaged_input(const TaskInputs& i
   if (!std::ranges::all_of(inputs.task.slots, &Buffer::is_intact)) {
     return "a token for " + link_.get_microthread_name(inputs.task.microthread);
   }
-  for (const auto* items : {&inputs.task.items, &inputs.requested_items}) {
+  for (const FusedFrame& frame : inputs.task.fusion.keyed_frames) {
+    if (!frame.spec.arguments.is_intact() ||
+        std::ranges::any_of(frame.slots, [](const auto& slot) { return slot && !slot->is_intact(); })) {
+      return "a frame of " + link_.get_microthread_name(inputs.task.microthread);
+    }
+  }
+  for (const auto* items : {&inputs.task.items, &inputs.task.fusion.items, &inputs.requested_items}) {
     for (const ItemSnapshot& item : *items) {
       if (!item.body.is_intact()) {
         return link_.get_item_description(item.access.item);

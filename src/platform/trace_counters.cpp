@@ -27,6 +27,8 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "segment_queueing_ns",
     "keyed_frame_count",
     "keyed_frame_latency_ns",
+    "keyed_fusion_call_count",
+    "keyed_fusion_count",
     // Runs of failed and overdue tasks on other sites.
     "retry_offer_count",
     "retry_started_count",

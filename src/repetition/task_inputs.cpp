@@ -1,18 +1,18 @@
 #include "repetition/task_inputs.h"
 
-#include "base/duration.h"
+#include <absl/container/flat_hash_set.h>
+
 #include "memory/record_key.h"
+#include "task/keyed_frames.h"
 
 namespace neap {
 namespace {
-
-using namespace std::chrono_literals;
 
 static_assert(sizeof(BodyId) < kMinAttachmentBytes);
 
 /// Makes a fused task stop where it did, instead of at a time, and drops the inputs that it did not use.
 void fix_fusion_plan(FusionPlan& plan, const FusionReport& report) {
-  plan.max_call_ns = Duration(24h).count();
+  plan.max_call_ns = kRepeatedFusionTimeNs;
   plan.max_call_count = report.call_count;
   plan.siblings.resize(report.sibling_count);
   for (uint32_t index = 0; index < plan.items.size(); ++index) {
@@ -22,11 +22,27 @@ void fix_fusion_plan(FusionPlan& plan, const FusionReport& report) {
   }
 }
 
+void drop_unused_frames(Task& task, const TaskResult& result) {
+  std::vector<FusedFrame> frames;
+  absl::flat_hash_set<ItemId> anchors;
+  for (const uint32_t index : list_consumed_frames(task.fusion, result)) {
+    frames.push_back(std::move(task.fusion.keyed_frames[index]));
+  }
+  task.fusion.keyed_frames = std::move(frames);
+  for (const ItemWrite& write : result.writes) {
+    anchors.insert(write.item);
+  }
+  std::erase_if(task.items, [&anchors](const ItemSnapshot& item) { return !anchors.contains(item.access.item); });
+}
+
 }  // namespace
 
 Message encode_task_inputs(TaskInputs inputs, const TaskResult& result) {
   if (inputs.task.is_fused()) {
     fix_fusion_plan(inputs.task.fusion, result.fusion);
+  }
+  if (inputs.task.has_keyed_fusion()) {
+    drop_unused_frames(inputs.task, result);
   }
   return encode(inputs);
 }
@@ -44,6 +60,9 @@ uint64_t compute_result_digest(const TaskResult& result) {
   Encoder encoder;
   encoder(result.frames, result.tokens, result.keyed_tokens, result.writes, result.deltas, result.outputs,
           result.followers, result.fusion.call_count, result.fusion.sibling_count);
+  if (result.has_keyed_fusion()) {  // The stored digests of other results stay valid.
+    encoder(result.fusion.calls, result.fusion.reads);
+  }
   const Message effects = encoder.take_message();
   return effects.header.is_intact() ? compute_digest(effects) : kNoDigest;
 }

@@ -98,6 +98,46 @@ void check_bundle(const NewFrame& bundle, size_t microthread_count) {
   }
 }
 
+/// Returns whether the calls of `result` account for exactly its effects, and agree with the report on each anchor.
+bool are_fused_calls_valid(const Task& task, const TaskResult& result) {
+  const FusionReport& report = result.fusion;
+  absl::flat_hash_set<ItemId> anchors;
+  for (const ItemSnapshot& item : task.items) {
+    anchors.insert(item.access.item);
+  }
+  const auto is_anchor_write = [&anchors](const ItemWrite& write) {
+    return anchors.contains(write.item) && write.mode == AccessMode::kWrite && !write.is_created;
+  };
+  if (report.calls.size() != report.call_count || report.anchors.size() != result.writes.size() ||
+      !std::ranges::all_of(result.writes, is_anchor_write)) {
+    return false;
+  }
+  std::array<uint64_t, 4> counts{};
+  std::vector<FusedAnchor> expected(report.anchors.size());
+  absl::flat_hash_set<std::pair<uint32_t, uint64_t>> keys;
+  for (const FusedCall& call : report.calls) {
+    if (call.write_index >= expected.size() || !keys.emplace(call.write_index, call.key).second) {
+      return false;
+    }
+    FusedAnchor& anchor = expected[call.write_index];
+    anchor.first_depth_offset = anchor.call_count++ == 0 ? call.depth_offset : anchor.first_depth_offset;
+    anchor.last_depth_offset = call.depth_offset;
+    counts = {counts[0] + call.frame_count, counts[1] + call.token_count, counts[2] + call.keyed_token_count,
+              counts[3] + call.output_count};
+  }
+  const auto is_expected = [](const FusedAnchor& left, const FusedAnchor& right) {
+    return left.call_count > 0 && std::tie(left.call_count, left.first_depth_offset, left.last_depth_offset) ==
+                                      std::tie(right.call_count, right.first_depth_offset, right.last_depth_offset);
+  };
+  const FusedFrame& leader = task.fusion.keyed_frames.front();
+  const FusedCall& first = report.calls.front();
+  return counts == std::array{result.frames.size(), result.tokens.size(), result.keyed_tokens.size(),
+                              result.outputs.size()} &&
+         std::ranges::equal(report.anchors, expected, is_expected) &&
+         result.writes[first.write_index].item == leader.anchor && first.key == leader.key &&
+         std::ranges::none_of(result.frames, is_bundle, &NewFrame::spec);
+}
+
 }  // namespace
 
 void check_limit(std::string_view quantity, uint64_t value, uint64_t limit) {
@@ -185,7 +225,9 @@ void check_fusion_report(const Task& task, const TaskResult& result) {
   };
   const auto is_valid_delta = [](const ItemDelta& delta) { return is_fusible_access({delta.item, delta.mode}); };
   if (result.is_fused() != task.is_fused() || !std::ranges::all_of(report.reads, is_valid_read) ||
-      (task.is_fused() && (report.call_count <= report.sibling_count || !result.writes.empty() ||
+      result.has_keyed_fusion() != task.has_keyed_fusion() ||
+      (task.is_fused() && (report.call_count <= report.sibling_count ||
+                           !(task.has_keyed_fusion() ? are_fused_calls_valid(task, result) : result.writes.empty()) ||
                            !std::ranges::all_of(result.deltas, is_valid_delta)))) {
     throw TaskError("the effects do not match the fusion plan");
   }

@@ -303,12 +303,12 @@ void reset_floating_point_state() {
 }
 
 TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-                           ChunkHashes& hashes) {
+                           ChunkHashes& hashes, bool are_bodies_private) {
   if (task.microthread >= module.microthread_count) {
     return make_failed_result(task, {}, fmt::format("the module has only {} microthreads", module.microthread_count));
   }
   EffectBudget budget;
-  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, hashes, {})
+  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, hashes, are_bodies_private)
                                 : run_batch(module, task);
 }
 
@@ -320,6 +320,13 @@ TaskResult make_failed_result(const Task& task, std::span<const std::string> nam
   const std::string name =
       task.microthread < names.size() ? fmt::format("'{}'", names[task.microthread]) : std::to_string(task.microthread);
   return {.id = task.id, .error = fmt::format("microthread {}: {}", name, reason)};
+}
+
+TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
+  TaskResult result = make_failed_result(task, get_microthread_names(module),
+                                         "checksum mismatch: a stray write or faulty memory changed an input");
+  result.error_kind = TaskErrorKind::kDamage;
+  return result;
 }
 
 }  // namespace neap

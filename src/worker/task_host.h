@@ -9,9 +9,9 @@ namespace neap {
 
 /// Runs the microthread of `task` on the current stack, as its abi::Host, and returns its buffered effects or its
 /// error. Calls `request_snapshot` for each access that is not covered, which may throw TaskError to end the task. The
-/// result has no run time. `hashes` receives the bytes that the task releases.
+/// result has no run time. `hashes` receives the bytes that the task releases. For `are_bodies_private`, see TaskItems.
 TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-                           ChunkHashes& hashes);
+                           ChunkHashes& hashes, bool are_bodies_private = false);
 
 /// A rounding mode or flush-to-zero flag left by an earlier call would make results depend on the schedule.
 void reset_floating_point_state();
@@ -52,5 +52,7 @@ std::vector<std::string> get_microthread_names(const abi::Module& module);
 
 /// Returns a result that has only the error `reason`, preceded by the microthread's name if `names` has it.
 TaskResult make_failed_result(const Task& task, std::span<const std::string> names, std::string_view reason);
+/// Returns the failure of a task whose input has a checksum mismatch.
+TaskResult make_damaged_result(const abi::Module& module, const Task& task);
 
 }  // namespace neap

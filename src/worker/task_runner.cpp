@@ -5,6 +5,7 @@
 #include "task/snapshot_bodies.h"
 #include "task/task_checksums.h"
 #include "worker/fiber.h"
+#include "worker/keyed_fusion.h"
 #include "worker/task_host.h"
 
 namespace neap {
@@ -13,13 +14,6 @@ namespace {
 bool are_answers_intact(std::span<const AccessAnswer> answers, InputSize selected, const ChunkHashes& hashes = {}) {
   return std::ranges::all_of(
       answers, [&](const AccessAnswer& answer) { return is_snapshot_intact(answer.snapshot, selected, hashes); });
-}
-
-TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
-  TaskResult result = make_failed_result(task, get_microthread_names(module),
-                                         "checksum mismatch: a stray write or faulty memory changed an input");
-  result.error_kind = TaskErrorKind::kDamage;
-  return result;
 }
 
 bool verify_large_inputs(const Task& task, std::span<const AccessAnswer> answers, const ChunkHashes& hashes) {
@@ -42,7 +36,12 @@ SnapshotBodies restore_bodies(Task& task, std::span<AccessAnswer> answers) {
 
 bool are_large_inputs_intact(Task task, std::vector<AccessAnswer> answers) {
   restore_bodies(task, answers);
-  return verify_large_inputs(task, answers, {});
+  const auto is_frame_intact = [](const FusedFrame& frame) {
+    return frame.spec.arguments.is_intact() &&
+           std::ranges::all_of(frame.slots, [](const auto& slot) { return !slot || slot->is_intact(); });
+  };
+  return verify_large_inputs(task, answers, {}) && std::ranges::all_of(task.fusion.keyed_frames, is_frame_intact) &&
+         (!task.has_keyed_fusion() || std::ranges::all_of(task.fusion.items, &Buffer::is_intact, &ItemSnapshot::body));
 }
 
 struct TaskRunner::Execution {
@@ -98,6 +97,12 @@ TaskRunner::~TaskRunner() = default;
 
 RunOutcome TaskRunner::start_task(Task task, std::vector<AccessAnswer> answers) {
   auto execution = std::make_unique<Execution>(std::move(task), std::move(answers));
+  if (execution->task.has_keyed_fusion()) {
+    running_call.perturbation = execution->task.perturbation;
+    // It never suspends. The fiber gives its calls the stack of any other task.
+    Fiber([&] { execution->result = run_keyed_fusion(module_, execution->task, measure_call_); }).resume();
+    return *std::move(execution->result);
+  }
   if (!are_inputs_intact(execution->task, InputSize::kSmall) ||
       !are_answers_intact(execution->answers, InputSize::kSmall)) {
     return make_damaged_result(module_, execution->task);

@@ -21,8 +21,10 @@ uint64_t compute_consumed_checksum(const Frame& frame) {
   const bool is_keyed = header.kind == FrameKind::kKeyed;
   const uint64_t frame_checksum = compute_frame_checksum(header.id, header.spec, header.initial_depth);
   uint64_t checksum = is_keyed ? 0 : frame_checksum;
-  for (uint32_t index = 0; const SlotValue& slot : frame.slots) {
-    checksum += compute_token_checksum(header.id, is_keyed ? frame_checksum : 0, index++, slot.depth, slot.value);
+  for (uint32_t index = 0; index < frame.slots.size(); ++index) {
+    if (const auto& [depth, value] = frame.slots[index]; depth > 0) {
+      checksum += compute_token_checksum(header.id, is_keyed ? frame_checksum : 0, index, depth, value);
+    }
   }
   return checksum;
 }
@@ -65,6 +67,13 @@ void DataflowLedger::record_frame(const Frame& frame, const TaskResult& result) 
   if (is_enabled_) {
     link_.add_to_balance(compute_produced_checksum(frame.header.id, compute_depth(frame), result) -
                          compute_consumed_checksum(frame));
+  }
+}
+
+void DataflowLedger::record_fused_frame(const Frame& frame, uint64_t task_depth, uint32_t depth_offset) {
+  if (is_enabled_) {
+    const uint64_t depth = std::max(compute_depth(frame), frame.empty_slot_count > 0 ? task_depth : 0);
+    link_.add_to_balance(depth - (task_depth + depth_offset) - compute_consumed_checksum(frame));
   }
 }
 

@@ -18,6 +18,9 @@ class DataflowLedger {
 
   /// `frame` is about to be replaced by the frames, tokens and outputs of `result`.
   void record_frame(const Frame& frame, const TaskResult& result);
+  /// A fused task of depth `task_depth` has consumed the filled slots of the keyed `frame`, with `depth_offset` as its
+  /// FusedFrame::depth_offset. record_frame() follows for the effects, with a frame that has no slots.
+  void record_fused_frame(const Frame& frame, uint64_t task_depth, uint32_t depth_offset);
   void record_bundle(const Frame& bundle);
   /// `expected_checksum` is Transaction::get_snapshot_checksum().
   void record_snapshots(uint64_t expected_checksum, std::span<const ItemSnapshot> declared_items,

@@ -1,6 +1,7 @@
 // The part of FrameRunner that turns a task's result into a commit.
 #include "base/assert.h"
 #include "execution/frames/frame_runner.h"
+#include "execution/frames/keyed_fusion_commit.h"
 #include "execution/frames/site_handoff.h"
 #include "execution/task_dispatcher.h"
 #include "program/run_role.h"
@@ -39,7 +40,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
   fan_out_budget_.record_fan_out(run.frame.header.spec.microthread, result.frames.size());
   if (!result.error.empty() || link_.has_failed()) {
     if (run.is_fused) {
-      fusion_.record_failure();
+      record_fusion_failure(run);
       link_.get_platform().reach_fault_point("fusion.failed");
     } else if (run.followers.empty() && !damage_handler_.handle_failure(copy_task_inputs(run), result)) {
       audit_failed_run(run, /*has_result=*/false);
@@ -81,6 +82,11 @@ void FrameRunner::start_commit(Run& run) {
   } else {
     log_lineage(run);
   }
+  if (run.has_keyed_fusion()) {
+    run.transaction.set_commit_condition([this, &run] {
+      return are_fused_frames_current(graph_, *link_.get_platform().limits, run.fusion, run.result);
+    });
+  }
   sample_for_audit(run);
   defer_remote_frees(run);
   advance_run(run, run.transaction.commit_result(run.result));
@@ -102,6 +108,10 @@ void FrameRunner::record_run_time(const Run& run) {
   if (run.frame.header.kind == FrameKind::kUpdate) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
   } else if (run.frame.header.kind == FrameKind::kKeyed) {
+    keyed_fusion_.record_result(run.frame, result, run.has_requested_access);
+    if (run.has_keyed_fusion()) {
+      return;
+    }
     graph_.get_placement().record_reads(run.frame.header.anchor, run.declared_items);
   } else if (!run.is_fused) {
     graph_.get_read_router().record_task(run.frame.header.spec, run.declared_items, frame_time);
@@ -130,7 +140,7 @@ void FrameRunner::log_lineage(Run& run) {
   const Duration steady_time(run.result.anchor.steady_time_ns);
   const bool is_required = has_active_backup(link_.get_id());
   if (is_required ||
-      (run.followers.empty() && !run.is_fused &&
+      ((run.has_keyed_fusion() || (run.followers.empty() && !run.is_fused)) &&
        lineage_.is_worth_logging(outputs, steady_time > Duration() ? std::min(steady_time, run_time) : run_time))) {
     // The digest is that of the whole result.
     TaskResult whole_result;
@@ -194,7 +204,7 @@ void FrameRunner::audit_failed_run(const Run& run, bool has_result) {
 
 TaskInputs FrameRunner::copy_task_inputs(const Run& run) const {
   Task task = make_task(run);
-  if (run.is_fused) {
+  if (run.is_fused && !run.has_keyed_fusion()) {
     task.fusion = run.fusion;
     for (const Frame* sibling : run.followers) {
       task.fusion.siblings.push_back({sibling->header.id, sibling->header.spec});
@@ -237,6 +247,9 @@ void FrameRunner::commit_run(Run& run) {
     }
   }
   contention_.record_commit(run.frame, run.transaction);
+  if (run.has_keyed_fusion()) {
+    return commit_keyed_fusion(run);
+  }
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }
@@ -267,6 +280,26 @@ void FrameRunner::commit_run(Run& run) {
                                graph_.get_ready_queue().get_newest_spawned_frame(),
                                link_.get_platform().loop.get_time());
   }
+  runs_.erase(runs_.find(run.id));
+  on_frame_removed_();
+}
+
+void FrameRunner::commit_keyed_fusion(Run& run) {
+  const FusionReport& report = run.result.fusion;
+  Platform& platform = link_.get_platform();
+  platform.trace.add_count("keyed_fusion_count");
+  platform.trace.add_count("keyed_fusion_call_count", report.call_count);
+  platform.reach_fault_point("keyed_fusion.committed");
+  if (report.call_count > report.anchors.size()) {
+    platform.reach_fault_point("keyed_fusion.anchor_reused");
+  }
+  if (report.has_omitted_call) {
+    platform.reach_fault_point("keyed_fusion.call_omitted");
+  }
+  dispatcher_.count_commits(report.call_count);
+  run.followers.insert(run.followers.begin(), &run.frame);
+  complete_fused_frames(graph_, link_, run.fusion, run.followers, run.result, run.transaction.has_read_named_item());
+  keyed_fusion_.end_task();
   runs_.erase(runs_.find(run.id));
   on_frame_removed_();
 }

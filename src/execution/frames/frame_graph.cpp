@@ -161,35 +161,51 @@ void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
   ready_update_count_ += frame.header.kind == FrameKind::kUpdate ? sign : 0;
 }
 
+void FrameGraph::record_anchor_run(const ItemId& anchor, const AnchorRun& run) {
+  ++frames_since_remote_token_;
+  placement_.record_run(anchor, run, is_coupled());
+}
+
+void FrameGraph::record_keyed_task(const Frame& frame, const TaskResult& result) {
+  const uint64_t call_count = result.get_call_count();
+  platform_.trace.add_count("keyed_frame_count", call_count);
+  platform_.trace.add_time("keyed_frame_latency_ns", (platform_.loop.get_time() - frame.ready_time) * call_count);
+  affinity_.forget_writes(result.writes);
+}
+
+FrameGraph::Sender FrameGraph::describe_sender(const Frame& frame) const {
+  const FrameHeader& header = frame.header;
+  const bool is_resident = header.kind == FrameKind::kKeyed && placement_.is_resident(header.anchor);
+  return {frame.depth, header.spec.microthread, header.pool_interval,
+          is_resident ? std::optional(header.anchor.low) : std::nullopt};
+}
+
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
-  std::optional<uint64_t> resident_collection;
+  const Sender sender = describe_sender(frame);
   if (frame.header.kind == FrameKind::kKeyed) {
-    platform_.trace.add_count("keyed_frame_count");
-    platform_.trace.add_time("keyed_frame_latency_ns", platform_.loop.get_time() - frame.ready_time);
-    ++frames_since_remote_token_;
-    affinity_.forget_writes(result.writes);
-    if (placement_.is_resident(frame.header.anchor)) {
-      resident_collection = frame.header.anchor.low;
-    }
     absl::InlinedVector<KeyedTokenSize, 16> token_sizes;
     for (const KeyedToken& token : result.keyed_tokens) {
       token_sizes.push_back({token.anchor, token.value.size()});
     }
-    placement_.record_run(frame.header.anchor,
-                          {1, Duration(result.run_time_ns), result.anchor, result.useful_thread_count, token_sizes},
-                          is_coupled());
+    record_keyed_task(frame, result);
+    record_anchor_run(frame.header.anchor,
+                      {1, Duration(result.run_time_ns), result.anchor, result.useful_thread_count, token_sizes});
   }
   if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
       !result.frames.empty()) {
     last_round_ = {last_round_.end_time, platform_.loop.get_time(), std::exchange(fused_time_, {})};
   }
   fused_time_ += Duration(result.is_fused() ? result.run_time_ns : 0);
-  const uint64_t depth = frame.depth + 1;
-  const uint32_t microthread = frame.header.spec.microthread;
-  ready_queue_.record_task(microthread, result);
+  ready_queue_.record_task(sender.microthread, result);
   link_.get_backlog_throttle().record_run_time(Duration(result.run_time_ns));
-  IntervalDivider intervals(frame.header.pool_interval, result.frames);
   erase_frame(frame);
+  add_effects(sender, result);
+}
+
+void FrameGraph::add_effects(const Sender& sender, TaskResult& result) {
+  const auto& [sender_depth, microthread, pool_interval, resident_collection] = sender;
+  const uint64_t depth = sender_depth + 1;
+  IntervalDivider intervals(pool_interval, result.frames);
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth + created->origin.depth_offset};
@@ -243,7 +259,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
         KeyedSlotToken{
             token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}, neighbour_shard});
     if (link_.get_uncollected_message_count() > message_count) {
-      token_batcher_.add_token(depth - 1, platform_.loop.get_time());
+      token_batcher_.add_token(sender_depth, platform_.loop.get_time());
     }
   }
   place_homed_frames();

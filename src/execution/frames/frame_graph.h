@@ -44,6 +44,11 @@ class FrameGraph : private ItemSpaceHost {
   void handle_preview(const AttemptMessage& message);
   /// Replaces `frame`, which has run, by the frames and tokens of its result.
   void complete_frame(Frame& frame, TaskResult& result);
+  // The parts of complete_frame() for a task that fuses keyed frames; see keyed_fusion_commit.h.
+  void record_anchor_run(const ItemId& anchor, const AnchorRun& run);
+  void record_keyed_task(const Frame& frame, const TaskResult& result);
+  /// `frame` need not be in the graph.
+  void add_effects(const Frame& frame, TaskResult& result) { add_effects(describe_sender(frame), result); }
   /// Tells the creator of `frame`, a continuation frame that is about to complete, that `uses` are here.
   void report_item_uses(const Frame& frame, std::vector<ItemUse> uses);
   /// Removes `frame` with no effects.
@@ -105,6 +110,14 @@ class FrameGraph : private ItemSpaceHost {
   void collect_changes(std::vector<Mutation>& mutations);
 
  private:
+  /// What the effects of a frame inherit from it.
+  struct Sender {
+    uint64_t depth = 0;
+    uint32_t microthread = 0;
+    PoolInterval pool_interval;
+    std::optional<uint64_t> resident_collection;
+  };
+
   void send_item_message(ShardId receiver, ItemMessage message) override;
   ShardId find_directory(const ItemId& item) const override {
     return link_.resolve_shard(link_.get_info().directory.find_shard(item));
@@ -128,6 +141,8 @@ class FrameGraph : private ItemSpaceHost {
   void handle_race(const ItemId& item, const Race& race) override;
   void handle_delta_overflow(const ItemId& item) override;
 
+  Sender describe_sender(const Frame& frame) const;
+  void add_effects(const Sender& sender, TaskResult& result);
   Frame* insert_frame(FrameHeader header);
   void send_to_anchor(const ItemId& anchor, AnchorPayload payload);
   void accept_payload(const ItemId& anchor, AnchorPayload payload);

@@ -95,7 +95,8 @@ size_t FrameRunner::get_fetch_limit() const {
 bool FrameRunner::is_fan_out_exhausted() const { return fan_out_budget_.is_exhausted(dispatcher_.get_worker_count()); }
 
 bool FrameRunner::submit_next_task() {
-  if (get_backlog_count() == 0 || is_fan_out_exhausted() || !opener_.open_program()) {
+  if (get_backlog_count() == 0 || is_fan_out_exhausted() ||
+      keyed_fusion_.is_saturated(dispatcher_.get_worker_count()) || !opener_.open_program()) {
     return false;
   }
   ReadyQueue& ready_queue = graph_.get_ready_queue();
@@ -160,7 +161,8 @@ bool FrameRunner::submit_next_task() {
 }
 
 bool FrameRunner::submit_speculative_task() {
-  if (!graph_.get_previews().has_queued_frame() || link_.has_failed() || !opener_.open_program()) {
+  if (!graph_.get_previews().has_queued_frame() || link_.has_failed() ||
+      keyed_fusion_.is_saturated(dispatcher_.get_worker_count()) || !opener_.open_program()) {
     return false;
   }
   std::optional<Task> task = speculator_.start_speculation();
@@ -251,6 +253,13 @@ void FrameRunner::start_frees() {
 Task FrameRunner::make_task(const Run& run) const {
   const FrameHeader& header = run.frame.header;
   Task task = make_frame_task(run.id, header, link_);
+  if (run.has_keyed_fusion()) {
+    task.arguments = {};
+    task.fusion = run.fusion;
+    std::ranges::copy_if(run.declared_items, std::back_inserter(task.items),
+                         [](const ItemSnapshot& item) { return is_write(item.access.mode); });
+    return task;
+  }
   task.slots = list_slot_values(run.frame);
   task.items = run.declared_items;
   if (is_batchable(header)) {
@@ -268,6 +277,9 @@ void FrameRunner::submit_task(Run& run, bool may_fuse) {
   if (is_batchable(header)) {
     run.followers = graph_.get_ready_queue().get_updates().take_followers(
         run.frame, batch_sizer_.get_frame_limit(header.spec.microthread) - 1);
+  }
+  if (header.kind == FrameKind::kKeyed && may_fuse) {
+    plan_keyed_fusion(run);
   }
   Task task = make_task(run);
   if (!is_batchable(header) && fusion_.is_fusible(run.frame) && may_fuse) {
@@ -292,6 +304,23 @@ void FrameRunner::plan_fusion(Run& run, Task& task) {
                 .max_call_ns = task.fusion.max_call_ns,
                 .max_call_count = task.fusion.max_call_count,
                 .items = task.fusion.items};
+}
+
+void FrameRunner::plan_keyed_fusion(Run& run) {
+  // With copied outputs, the site expects stray writes, of which one call's could reach another's anchor.
+  if (!dispatcher_.get_executor().can_fuse_keyed_frames() || link_.get_shard().has_recent_damage()) {
+    return;
+  }
+  if (auto plan = keyed_fusion_.plan_task(run.frame, dispatcher_.get_worker_count(), run.transaction)) {
+    run.is_fused = true;
+    run.fusion = std::move(plan->fusion);
+    run.followers = std::move(plan->siblings);
+    std::ranges::move(plan->anchors, std::back_inserter(run.declared_items));
+  }
+}
+
+void FrameRunner::record_fusion_failure(const Run& run) {
+  run.has_keyed_fusion() ? keyed_fusion_.record_failure(run.frame.header.spec.microthread) : fusion_.record_failure();
 }
 
 void FrameRunner::return_followers(Run& run, size_t kept_count) {
@@ -389,7 +418,11 @@ void FrameRunner::advance_run(Run& run, Status status) {
                                 ? std::optional(run.frame.header.spec.microthread)
                                 : std::nullopt;
   } else if (status == Status::kStale) {
-    run.frame.conflicts = std::make_shared<ConflictHistory>(run.transaction.take_history());
+    if (run.has_keyed_fusion()) {
+      record_fusion_failure(run);  // The history is that of all its frames.
+    } else {
+      run.frame.conflicts = std::make_shared<ConflictHistory>(run.transaction.take_history());
+    }
     if (run.stage == Stage::kRunnable) {
       std::erase(runnable_runs_, &run);
     }
@@ -401,7 +434,7 @@ void FrameRunner::advance_run(Run& run, Status status) {
     follow_referral(run);
   } else if (status == Status::kFailed) {
     if (run.is_fused) {
-      fusion_.record_failure();
+      record_fusion_failure(run);
     } else {
       audit_failed_run(run,
                        /*has_result=*/run.stage == Stage::kCommitting && run.frame.header.kind != FrameKind::kFree);
@@ -456,6 +489,9 @@ void FrameRunner::discard_run(Run& run) {
   fetching_count_ -= run.is_fetching ? 1 : 0;
   split_blocker_count_ -= run.blocks_splits ? 1 : 0;
   return_followers(run, 0);
+  if (run.has_keyed_fusion()) {
+    keyed_fusion_.end_task();
+  }
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }
@@ -553,6 +589,9 @@ absl::flat_hash_set<ItemId> FrameRunner::list_running_anchors() const {
   for (const auto& [id, run] : runs_) {
     if (run.frame.header.kind == FrameKind::kKeyed && run.stage != Stage::kRunnable) {
       anchors.insert(run.frame.header.anchor);
+      for (const Frame* sibling : run.followers) {
+        anchors.insert(sibling->header.anchor);
+      }
     }
   }
   return anchors;

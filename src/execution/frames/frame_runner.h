@@ -13,6 +13,7 @@
 #include "execution/frames/frame_graph.h"
 #include "execution/frames/fusion_planner.h"
 #include "execution/frames/join_token_batcher.h"
+#include "execution/frames/keyed_fusion_planner.h"
 #include "execution/frames/name_registrar.h"
 #include "execution/frames/program_opener.h"
 #include "execution/frames/speculator.h"
@@ -116,6 +117,8 @@ class FrameRunner {
   struct Run {
     Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id);
 
+    bool has_keyed_fusion() const { return !fusion.keyed_frames.empty(); }
+
     Frame& frame;
     TaskId id;
     Stage stage = Stage::kAcquiring;
@@ -134,7 +137,7 @@ class FrameRunner {
     bool has_required_audit = false;
     bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
-    std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
+    std::vector<Frame*> followers;  ///< See update_queue.h and the fusion planners.
     std::vector<ItemId> remote_frees;
     std::vector<ItemWrite> original_writes;  ///< Set if `result` may have lost writes to `remote_frees`.
     std::vector<ItemSnapshot> declared_items;
@@ -151,13 +154,15 @@ class FrameRunner {
   static std::vector<Buffer> list_slot_values(const Frame& frame);
   size_t get_fetch_limit() const;
   int64_t count_declared_bytes(const Frame& frame) const;
-  /// Omits the fusion plan.
+  /// Omits the fusion plan, unless it has keyed frames.
   Task make_task(const Run& run) const;
   /// Returns false, and queues `bundle` again, if it is damaged or invalid.
   bool expand_bundle(Frame& bundle);
   void start_run(Frame& frame);
   void submit_task(Run& run, bool may_fuse);
   void plan_fusion(Run& run, Task& task);
+  void plan_keyed_fusion(Run& run);
+  void record_fusion_failure(const Run& run);
   /// Returns the followers of `run` after the first `kept_count` to the ready queue.
   void return_followers(Run& run, size_t kept_count);
   void advance_run(Run& run, Transaction::Status status);
@@ -182,6 +187,7 @@ class FrameRunner {
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
   void commit_run(Run& run);
+  void commit_keyed_fusion(Run& run);
   SiteId get_result_site(const Run& run) const;
   TaskInputs copy_task_inputs(const Run& run) const;
   void log_lineage(Run& run);
@@ -220,6 +226,7 @@ class FrameRunner {
   ContentionPolicy contention_{graph_, memory_};
   FanOutBudget fan_out_budget_;
   FusionPlanner fusion_{link_.get_platform().limits->max_fused_call_time};
+  KeyedFusionPlanner keyed_fusion_{link_.get_platform(), graph_};
 };
 
 }  // namespace neap

@@ -149,7 +149,7 @@ bool LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, st
       input = make_body_reference(*id);
     }
   }
-  for (const auto* items : {&inputs.task.items, &inputs.requested_items}) {
+  for (const auto* items : {&inputs.task.items, &inputs.task.fusion.items, &inputs.requested_items}) {
     for (const ItemSnapshot& item : *items) {
       if (const auto id =
               is_write(item.access.mode) || is_derivable(item.body) ? std::nullopt : bodies_.find_body(item.body)) {

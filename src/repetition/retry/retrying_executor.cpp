@@ -39,6 +39,11 @@ size_t count_input_bytes(const TaskInputs& inputs) {
   for (const Buffer& slot : inputs.task.slots) {
     byte_count += slot.size();
   }
+  for (const FusedFrame& frame : inputs.task.fusion.keyed_frames) {
+    for (const std::optional<Buffer>& slot : frame.slots) {
+      byte_count += slot ? slot->size() : 0;
+    }
+  }
   for (const auto* items : {&inputs.task.items, &inputs.task.fusion.items, &inputs.requested_items}) {
     for (const ItemSnapshot& item : *items) {
       byte_count += item.body.size();

@@ -1,0 +1,204 @@
+#include "execution/frames/keyed_fusion_planner.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "task/keyed_frames.h"
+
+namespace neap {
+namespace {
+
+constexpr uint64_t kMaxSeriesLength = 1U << 20U;
+/// The required length of a series halves after this many times as many fused calls.
+constexpr uint64_t kRecoveryRatio = 16;
+/// Planning and committing a task are one step of the event loop each.
+constexpr size_t kMaxFrameCount = 256;
+constexpr uint32_t kMaxCallCount = 4096;
+constexpr size_t kMaxWaitingFrameCountPerAnchor = 4;
+constexpr uint64_t kMaxDepthOffset = 1U << 30U;
+/// Of the tokens and the anchors. Each anchor has an old and a new value until the commit.
+constexpr size_t kMaxInputBytes = size_t{32} << 20U;
+constexpr size_t kMaxInputBytesUnderPressure = size_t{1} << 20U;
+
+FusedFrame make_fused_frame(const Frame& frame, uint64_t leader_depth) {
+  const FrameHeader& header = frame.header;
+  FusedFrame fused{header.anchor, header.key, static_cast<uint32_t>(frame.depth - std::min(frame.depth, leader_depth)),
+                   header.spec};
+  fused.slots.reserve(frame.slots.size());
+  for (const SlotValue& slot : frame.slots) {
+    fused.slots.push_back(slot.depth > 0 ? std::optional(slot.value) : std::nullopt);
+  }
+  return fused;
+}
+
+/// Offers the items that the frames of one plan read.
+class ReadOffers {
+ public:
+  ReadOffers(Transaction& transaction, FusionPlan& plan, AnchorPlacement& placement)
+      : transaction_(transaction), plan_(plan), placement_(placement) {}
+
+  bool contains(const ItemId& item) const { return indexes_.contains(item); }
+
+  /// Returns false if an item that `frame` reads is not here.
+  bool offer_reads(const Frame& frame) {
+    absl::InlinedVector<ItemSnapshot, 4> reads;
+    for (const abi::Access& access : frame.header.spec.accesses) {
+      if (access.mode != AccessMode::kRead) {
+        continue;
+      }
+      if (!contains(access.item)) {
+        if (!transaction_.offer_read(access.item, SIZE_MAX, plan_.items)) {
+          return false;
+        }
+        indexes_[access.item] = plan_.items.size() - 1;
+      }
+      reads.push_back(plan_.items[indexes_.at(access.item)]);
+    }
+    placement_.record_reads(frame.header.anchor, reads);
+    return true;
+  }
+
+ private:
+  Transaction& transaction_;
+  FusionPlan& plan_;
+  AnchorPlacement& placement_;
+  absl::flat_hash_map<ItemId, size_t> indexes_;
+};
+
+}  // namespace
+
+bool KeyedFusionPlanner::is_fusible(const Frame& frame) const {
+  const FrameHeader& header = frame.header;
+  if (header.kind != FrameKind::kKeyed || header.spec.microthread >= microthreads_.size()) {
+    return false;
+  }
+  const Microthread& microthread = microthreads_[header.spec.microthread];
+  return microthread.series_length >= microthread.required_length && frame.conflicts == nullptr &&
+         is_fusible_keyed_spec(header.anchor, header.spec);
+}
+
+Duration KeyedFusionPlanner::estimate_call_time(const Frame& frame) const {
+  const AnchorTable::Anchor* anchor = graph_.get_anchors().find_anchor(frame.header.anchor);
+  return anchor != nullptr && anchor->attachment.run_time_ns > 0
+             ? Duration(anchor->attachment.run_time_ns)
+             : microthreads_[frame.header.spec.microthread].call_time;
+}
+
+std::vector<Frame*> KeyedFusionPlanner::select_siblings(const Frame& leader, uint32_t worker_count) const {
+  const bool is_coupled = graph_.is_coupled();
+  std::vector<Frame*> frames;
+  bool has_border_frame = !leader.is_interior;
+  size_t remaining_visit_count = kMaxFrameCount * worker_count;
+  graph_.get_ready_queue().visit_keyed_frames(leader.header.anchor.low, [&](Frame& frame) {
+    if (is_coupled && has_border_frame && frame.is_interior) {
+      return false;
+    }
+    if (frame.header.spec.microthread == leader.header.spec.microthread &&
+        frame.depth - leader.depth < kMaxDepthOffset && is_fusible(frame)) {
+      frames.push_back(&frame);
+      has_border_frame = has_border_frame || !frame.is_interior;
+    }
+    return --remaining_visit_count > 0;
+  });
+  // Each worker runs one task, and can hold one more.
+  const size_t share_count = worker_count - task_count_ % worker_count;
+  const size_t max_count = std::min(
+      {frames.size() / share_count, kMaxFrameCount - 1, (graph_.get_anchors().get_live_count() - 1) / worker_count});
+  const size_t max_bytes = platform_.is_under_memory_pressure() ? kMaxInputBytesUnderPressure : kMaxInputBytes;
+  const auto count_bytes = [this](const Frame& frame) {
+    return frame.byte_count + graph_.get_placement().get_body_size(frame.header.anchor);
+  };
+  Duration run_time = estimate_call_time(leader);
+  size_t byte_count = count_bytes(leader);
+  size_t count = 0;
+  for (; count < max_count; ++count) {
+    run_time += estimate_call_time(*frames[count]);
+    byte_count += count_bytes(*frames[count]);
+    if (run_time > platform_.limits->max_keyed_fusion_time || byte_count > max_bytes) {
+      break;
+    }
+  }
+  frames.resize(count);
+  return frames;
+}
+
+void KeyedFusionPlanner::add_waiting_frames(const Frame& leader, const ItemId& anchor, FusionPlan& plan) const {
+  const AnchorTable::Anchor* entry = graph_.get_anchors().find_anchor(anchor);
+  if (entry == nullptr || entry->waiting_frames.size() > kMaxWaitingFrameCountPerAnchor) {
+    return;
+  }
+  for (const FrameId& id : entry->waiting_frames) {
+    if (const Frame& frame = *graph_.find_frame(id); frame.header.spec.microthread == leader.header.spec.microthread &&
+                                                     frame.depth < leader.depth + kMaxDepthOffset &&
+                                                     is_fusible(frame)) {
+      plan.keyed_frames.push_back(make_fused_frame(frame, leader.depth));
+    }
+  }
+}
+
+std::optional<KeyedFusionPlanner::Plan> KeyedFusionPlanner::plan_task(const Frame& leader, uint32_t worker_count,
+                                                                      Transaction& transaction) {
+  const Duration max_time = platform_.limits->max_keyed_fusion_time;
+  if (!is_fusible(leader) || worker_count == 0 || 2 * estimate_call_time(leader) >= max_time) {
+    return std::nullopt;
+  }
+  const uint32_t microthread = leader.header.spec.microthread;
+  const std::vector<Frame*> candidates = select_siblings(leader, worker_count);
+  const bool is_chain = microthreads_[microthread].is_chain;
+  Plan plan{{get_microthread_bit(microthread), static_cast<uint64_t>(max_time.count()), kMaxCallCount}};
+  ReadOffers reads(transaction, plan.fusion, graph_.get_placement());
+  if ((candidates.empty() && !is_chain) || !reads.offer_reads(leader)) {
+    return std::nullopt;
+  }
+  std::vector<FusedFrame>& frames = plan.fusion.keyed_frames;
+  frames.reserve(2 * (1 + candidates.size()));
+  frames.push_back(make_fused_frame(leader, leader.depth));
+  ReadyQueue& queue = graph_.get_ready_queue();
+  for (Frame* frame : candidates) {
+    if (const ItemId& anchor = frame->header.anchor;
+        !reads.contains(anchor) && reads.offer_reads(*frame) && transaction.offer_write(anchor, plan.anchors)) {
+      queue.take_keyed_frame(*frame);
+      plan.siblings.push_back(frame);
+      frames.push_back(make_fused_frame(*frame, leader.depth));
+    }
+  }
+  add_waiting_frames(leader, leader.header.anchor, plan.fusion);
+  for (const Frame* sibling : plan.siblings) {
+    add_waiting_frames(leader, sibling->header.anchor, plan.fusion);
+  }
+  ++task_count_;
+  has_left_frames_ = queue.has_keyed_frame(leader.header.anchor.low);
+  return plan;
+}
+
+void KeyedFusionPlanner::record_result(const Frame& frame, const TaskResult& result, bool has_requested_access) {
+  const FrameHeader& header = frame.header;
+  if (header.spec.microthread >= microthreads_.size() || !is_fusible_keyed_spec(header.anchor, header.spec)) {
+    return;
+  }
+  Microthread& microthread = microthreads_[header.spec.microthread];
+  const Duration call_time(result.run_time_ns / result.get_call_count());
+  microthread.call_time = microthread.call_time == Duration() ? call_time : (7 * microthread.call_time + call_time) / 8;
+  if (result.has_keyed_fusion() ? result.fusion.has_omitted_call
+                                : has_requested_access || !has_fusible_keyed_effects(header.anchor, result)) {
+    record_failure(header.spec.microthread);
+  } else if (!result.has_keyed_fusion()) {
+    ++microthread.series_length;
+    microthread.is_chain = std::ranges::count_if(result.keyed_tokens, [&header](const KeyedToken& token) {
+                             return token.anchor == header.anchor && token.spec.microthread == header.spec.microthread;
+                           }) >= header.spec.slot_count;
+  } else if ((microthread.fused_call_count += result.get_call_count()) > kRecoveryRatio * microthread.required_length) {
+    microthread.required_length = std::max<uint64_t>(microthread.required_length / 2, kMinSeriesLength);
+    microthread.fused_call_count = 0;
+  }
+}
+
+void KeyedFusionPlanner::record_failure(uint32_t microthread) {
+  Microthread& state = microthreads_.at(microthread);
+  // All tiles of a step often have the same irregularity, which counts once.
+  if (std::exchange(state.series_length, 0) >= state.required_length) {
+    state.required_length = std::min(2 * state.required_length, kMaxSeriesLength);
+  }
+  state.fused_call_count = 0;
+}
+
+}  // namespace neap

@@ -1,0 +1,68 @@
+// Decides which keyed frames run as one fused task (worker/keyed_fusion.h).
+//
+// A task takes the ready frames of its leader's collection and microthread, in the order of the ready queue:
+//   - It ends before the first interior frame that follows a border frame, so that the tokens for other shards travel
+//     while the interior runs.
+//   - It takes one worker's share of them, and no more than fit in SiteLimits::max_keyed_fusion_time.
+//   - It also gets the frames that wait on the same anchors, which its calls may complete.
+// While each worker has such a task, frames that become ready are not queued one by one. They wait for a task to end.
+//
+// A microthread qualifies after a series of separate tasks whose effects a fused task permits. A task with other
+// effects, or a fused task that fails, starts a series of twice the length, so the cause of a failure soon runs alone.
+// Successful calls shorten the series again.
+#pragma once
+
+#include "execution/frames/frame_graph.h"
+#include "memory/transaction.h"
+
+namespace neap {
+
+/// All of it is soft state.
+class KeyedFusionPlanner {
+ public:
+  struct Plan {
+    FusionPlan fusion;
+    std::vector<ItemSnapshot> anchors;  ///< Of `siblings`.
+    std::vector<Frame*> siblings;       ///< The ready frames after the leader.
+  };
+
+  KeyedFusionPlanner(const Platform& platform, FrameGraph& graph) : platform_(platform), graph_(graph) {}
+
+  /// Returns nullopt if `leader` should run separately. Otherwise it has taken the siblings from the ready queue, and
+  /// acquired their anchors in `transaction`, and the caller must call end_task() later.
+  std::optional<Plan> plan_task(const Frame& leader, uint32_t worker_count, Transaction& transaction);
+  void end_task() { --task_count_; }
+  /// Returns whether the ready frames should wait for the end of a fused task.
+  bool is_saturated(uint32_t worker_count) const {
+    return task_count_ > 0 && task_count_ >= worker_count && !has_left_frames_;
+  }
+
+  /// `frame` is keyed.
+  void record_result(const Frame& frame, const TaskResult& result, bool has_requested_access);
+  void record_failure(uint32_t microthread);
+
+ private:
+  static constexpr uint32_t kMinSeriesLength = 8;
+
+  struct Microthread {
+    uint64_t series_length = 0;
+    uint64_t required_length = kMinSeriesLength;
+    uint64_t fused_call_count = 0;  ///< Since `required_length` has changed.
+    Duration call_time{};           ///< A moving average.
+    bool is_chain = false;          ///< Its last separate task has filled all slots of a frame on its own anchor.
+  };
+
+  bool is_fusible(const Frame& frame) const;
+  Duration estimate_call_time(const Frame& frame) const;
+  /// Returns the queued frames that should run with `leader`.
+  std::vector<Frame*> select_siblings(const Frame& leader, uint32_t worker_count) const;
+  void add_waiting_frames(const Frame& leader, const ItemId& anchor, FusionPlan& plan) const;
+
+  const Platform& platform_;
+  FrameGraph& graph_;
+  std::array<Microthread, 64> microthreads_;
+  uint32_t task_count_ = 0;
+  bool has_left_frames_ = false;  ///< Whether the last plan has left keyed frames of its collection in the queue.
+};
+
+}  // namespace neap
