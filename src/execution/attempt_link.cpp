@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/injected_defect.h"
-#include "execution/lineage/lag_throttle.h"
+#include "execution/lineage/confirmation_window.h"
 #include "execution/output_spool.h"
 #include "membership/program_homes.h"
 #include "parameters/execution.h"
@@ -220,7 +220,7 @@ void AttemptLink::fail_program(std::string error, const LogTail& task_log) {
 
 bool AttemptLink::is_throttled() {
   return throttle_.is_throttled() || backlog_throttle_.is_paused() ||
-         (lag_throttle_ != nullptr && lag_throttle_->is_throttled()) ||
+         (confirmation_window_ != nullptr && confirmation_window_->is_throttled()) ||
          (output_spool_ != nullptr && output_spool_->is_full());
 }
 

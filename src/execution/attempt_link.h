@@ -13,7 +13,7 @@
 
 namespace neap {
 
-class LagThrottle;
+class ConfirmationWindow;
 class OutputSpool;
 
 /// One shard's communication for one attempt: it counts the messages to and from peers, and reports to the program's
@@ -100,7 +100,7 @@ class AttemptLink {
   /// As fail_program(), for a failure that the catalog shard already knows.
   void mark_failed() { has_failed_ = true; }
   bool has_failed() const { return has_failed_; }
-  void set_lag_throttle(LagThrottle& throttle) { lag_throttle_ = &throttle; }
+  void set_confirmation_window(const ConfirmationWindow* window) { confirmation_window_ = window; }
   bool is_throttled();
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
 
@@ -149,7 +149,7 @@ class AttemptLink {
   Shard& shard_;
   ChannelThrottle throttle_{shard_};
   BacklogThrottle backlog_throttle_{loop_};
-  LagThrottle* lag_throttle_ = nullptr;  ///< Set if the attempt has an active backup.
+  const ConfirmationWindow* confirmation_window_ = nullptr;  ///< Set while the attempt runs with an active backup.
   OutputSpool* output_spool_ = nullptr;
   AttemptId id_;
   std::string state_key_;

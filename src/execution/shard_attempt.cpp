@@ -44,6 +44,7 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
              [this] { schedule_report(); }),
       batch_pacer(owner.link_.get_platform().loop, owner.context_.shard) {
   lineage.set_mode(owner.context_.policy.lineage_mode);
+  owner.link_.set_confirmation_window(lineage.get_window());
 }
 
 bool ShardAttempt::Execution::is_passive() {
@@ -76,9 +77,6 @@ ShardAttempt::ShardAttempt(const Context& context, const AttemptId& id, std::str
       link_(context.services.platform, context.services.membership, context.shard, id,
             key_prefix_ + AttemptLink::kKeyByte, records, [this](AttemptReport& report) { inspect_state(report); }),
       parked_envelopes_(context.shard, key_prefix_, records) {
-  if (has_active_backup(id)) {
-    link_.set_lag_throttle(context.lag_throttle);
-  }
   if (records.empty()) {
     execution_ = std::make_unique<Execution>(*this, records, std::span<const Message>());
     return;

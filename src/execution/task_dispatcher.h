@@ -31,6 +31,8 @@ class TaskDispatcher {
   /// As in Executor, but several runners of one program may each open and close it.
   virtual bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) = 0;
   virtual void close_program(const ProgramUid& program) = 0;
+  /// Returns the Task::priority that a task of `runner` would get now.
+  virtual uint8_t compute_priority(const FrameRunner& runner) const = 0;
   virtual TaskId allocate_task_id() = 0;
   virtual void submit_task(FrameRunner& runner, Task task) = 0;
   virtual void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) = 0;

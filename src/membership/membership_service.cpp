@@ -93,7 +93,7 @@ class MembershipService::Components final : public Membership {
   void synchronize_view(Callback on_current) override { sender_.synchronize_view(std::move(on_current)); }
   void publish_speed(double speed) override {
     SiteProfile profile = sender_.get_profile();
-    profile.speed_class = update_speed_class(profile.speed_class, speed);
+    profile.speed_class = speed_class_filter_.update_class(profile.speed_class, speed, platform_.loop.get_time());
     sender_.announce_profile(profile);
   }
 
@@ -421,6 +421,7 @@ class MembershipService::Components final : public Membership {
   View empty_view_;
   bool is_view_published_ = false;
   std::deque<ViewHandler> view_handlers_;
+  SpeedClassFilter speed_class_filter_;
 };
 
 bool has_site_state(Storage& storage) { return read_site_record(storage).has_value(); }

@@ -1,6 +1,10 @@
 #include "membership/site_profile.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
+
+#include "parameters/active_backups.h"
 
 namespace neap {
 namespace {
@@ -53,6 +57,19 @@ int8_t update_speed_class(int8_t current_class, double speed) {
       std::log2(std::clamp(speed, 1 / kMaxSpeedRatio, kMaxSpeedRatio)) * kSpeedClassesPerDoubling;
   return std::abs(exact_class - current_class) > kMaxSpeedClassDeviation ? static_cast<int8_t>(std::lround(exact_class))
                                                                          : current_class;
+}
+
+int8_t SpeedClassFilter::update_class(int8_t current_class, double speed, TimePoint now) {
+  const int8_t new_class = update_speed_class(current_class, speed);
+  if (const int direction = std::clamp(new_class - current_class, -1, 1);
+      std::exchange(direction_, direction) != direction) {
+    direction_start_time_ = now;
+  }
+  if (now - direction_start_time_ < parameters::min_speed_class_time && std::abs(new_class - current_class) <= 1) {
+    return current_class;
+  }
+  direction_ = 0;
+  return new_class;
 }
 
 Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second) {

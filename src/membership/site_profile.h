@@ -3,6 +3,7 @@
 
 #include "base/duration.h"
 #include "membership/view.h"
+#include "platform/event_loop.h"
 
 namespace neap {
 
@@ -28,6 +29,16 @@ double get_published_speed(const SiteInfo& site);
 int compute_capacity_class(const SiteInfo& site);
 /// Returns the class of `speed`, or `current_class` unless `speed` is well outside of it.
 int8_t update_speed_class(int8_t current_class, double speed);
+
+/// Changes a site's class to an adjacent one only once its speed has been there for parameters::min_speed_class_time.
+class SpeedClassFilter {
+ public:
+  int8_t update_class(int8_t current_class, double speed, TimePoint now);
+
+ private:
+  int direction_ = 0;
+  TimePoint direction_start_time_;
+};
 
 /// Returns a lower bound of the round trip between two sites. It is 0 within one office.
 Duration estimate_round_trip(const SiteInfo& first, const SiteInfo& second);

@@ -18,6 +18,9 @@ NEAP_PARAMETER(size_t, max_unconfirmed_log_bytes, 512 * kMebibyte, kMebibyte, kG
 /// The age at which a generation of the log is closed. A new backup repeats this much more than the lag, and each
 /// generation costs a small record for each live body.
 NEAP_PARAMETER(Duration, confirmed_generation_age, 1s, 20ms, 10s);
+/// A site publishes another speed class only after its estimate has differed for this long. Other load on a machine
+/// often lasts for seconds, and a new class may make the ring copy two shards.
+NEAP_PARAMETER(Duration, min_speed_class_time, 60s, 10ms, 10min);
 /// A confirmation waits this long for the receipt of a batch, and then gets a message of its own.
 NEAP_PARAMETER(Duration, max_confirmation_delay, 50ms, 1ms, 200ms);
 

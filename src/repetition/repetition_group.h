@@ -139,7 +139,8 @@ class RepetitionGroup {
   size_t max_thread_count_ = 1;
   bool is_program_open_ = false;
   bool is_paused_ = false;
-  Timer failure_timer_;  ///< Reports a repetition that cannot start. None starts meanwhile.
+  bool is_backfill_ = false;  ///< kBackup: by the logged priority of the last started task.
+  Timer failure_timer_;       ///< Reports a repetition that cannot start. None starts meanwhile.
 };
 
 }  // namespace neap

@@ -100,6 +100,16 @@ size_t RepetitionQueue::count_running_tasks(RepetitionPurpose purpose) const {
   return std::ranges::count(runs_, purpose, [](const auto& entry) { return entry.second.group->settings_.purpose; });
 }
 
+bool RepetitionQueue::is_pausable(const Run& run) {
+  // Only a parallel loop can pause.
+  return run.group->settings_.purpose == kBackup && run.inputs.task.priority <= kMaxBackfillPriority &&
+         run.group->max_thread_count_ > 1;
+}
+
+size_t RepetitionQueue::count_pausable_tasks() const {
+  return std::ranges::count_if(std::views::values(runs_), is_pausable);
+}
+
 size_t RepetitionQueue::count_reserved_workers() const {
   return std::ranges::count_if(std::views::values(runs_), [](const Run& run) {
     return !run.inputs.task.is_audit && !run.is_suspended && !run.is_preemptible;
@@ -242,7 +252,7 @@ bool RepetitionQueue::submit_next_task(RepetitionGroup& group, uint8_t priority)
   group.running_tasks_.push_back(last_task_id_);
   Task& task = run.inputs.task;
   task.id = last_task_id_;
-  task.priority = priority;
+  group.is_backfill_ = std::exchange(task.priority, priority) <= kMaxBackfillPriority;
   task.is_audit = is_audit(settings.purpose);
   task.perturbation = entry->repetition.perturbation;
   task.must_copy_outputs = is_for_replica(settings.purpose) ? settings.must_copy_outputs : task.must_copy_outputs;
@@ -344,6 +354,19 @@ bool RepetitionQueue::submit_oldest_backup_task(uint8_t priority,
 }
 
 void RepetitionQueue::submit_lagging_tasks() {
+  submit_within_shares(
+      std::chrono::duration_cast<Duration>(parameters::urgent_backup_age * parameters::coupled_share_ratio),
+      kMaxBackfillPriority + 1);
+}
+
+void RepetitionQueue::submit_tasks_before_backfill() {
+  const auto is_urgent = [](const RepetitionGroup& group) { return !group.is_backfill_; };
+  while (retrying_executor_.has_capacity() && submit_oldest_backup_task(kMaxBackfillPriority, is_urgent)) {
+  }
+  submit_within_shares(parameters::urgent_backup_age, kMaxBackfillPriority);
+}
+
+void RepetitionQueue::submit_within_shares(Duration max_backfill_age, uint8_t priority) {
   if (get_groups(kBackup).empty() || !retrying_executor_.has_capacity()) {
     return;
   }
@@ -357,19 +380,22 @@ void RepetitionQueue::submit_lagging_tasks() {
   const size_t share_count = running_counts.size() + 1;
   const size_t task_limit =
       (executor_.get_worker_count() + platform_.loop.generate_random() % share_count) / share_count;
-  const TimePoint max_add_time = platform_.loop.get_time() - parameters::urgent_backup_age;
+  const TimePoint now = platform_.loop.get_time();
   for (auto& [primary, running_count] : running_counts) {
     const auto is_lagging = [&, site = primary](const RepetitionGroup& group) {
-      return group.settings_.primary == site && group.find_ready_entry()->add_time <= max_add_time;
+      return group.settings_.primary == site &&
+             now - group.find_ready_entry()->add_time >=
+                 (group.is_backfill_ ? max_backfill_age : parameters::urgent_backup_age);
     };
     while (running_count < task_limit && retrying_executor_.has_capacity() &&
-           submit_oldest_backup_task(kMaxBackfillPriority + 1, is_lagging)) {
+           submit_oldest_backup_task(priority, is_lagging)) {
       ++running_count;
     }
   }
 }
 
 void RepetitionQueue::submit_idle_tasks() {
+  submit_tasks_before_backfill();
   while (retrying_executor_.has_capacity() && submit_oldest_backup_task(kMaxBackfillPriority, is_any_group)) {
   }
   for (const RepetitionPurpose purpose : {kRequiredAudit, kSample}) {
@@ -506,8 +532,13 @@ void RepetitionQueue::handle_task_result(TaskResult result) {
 }
 
 void RepetitionQueue::append_retriable_tasks(std::vector<TaskId>& tasks) const {
-  std::ranges::copy_if(std::views::keys(runs_), std::back_inserter(tasks),
-                       [this](TaskId task) { return is_retriable(task); });
+  for (const auto& [task, run] : runs_) {
+    // A task that may have paused is not overdue.
+    if (is_retriable(task) &&
+        (!is_pausable(run) || platform_.loop.get_time() - run.start_time > parameters::backfill_retry_delay)) {
+      tasks.push_back(task);
+    }
+  }
 }
 
 TaskDescription RepetitionQueue::describe_task(TaskId task) const {

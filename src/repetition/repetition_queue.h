@@ -7,9 +7,15 @@
 //   kSecondRun       On the next free worker                              After twice its expected run time
 //   kReplay          Before frames: see scheduler/replay_policy.h         No
 //   kBackup          On an idle worker, or on its primary's share of      No
-//                    the workers after urgent_backup_age
+//                    the workers after urgent_backup_age: see below
 //   kRequiredAudit   On an idle worker                                    Yes
 //   kSample          The same, or after ten times its run time            When it is overdue
+//
+// A backup's repetitions rank by the priority that their primary has logged, a step below the site's own tasks:
+//   - Those of backfill precede the site's backfill once they lag, and its other tasks after coupled_share_ratio times
+//     as long.
+//   - The others precede its backfill at once, and its other tasks once they lag.
+// A repetition that does not precede the site's other tasks pauses for them.
 //
 // Each audit costs a worker process, so audits run one at a time. A required one is the exception if it is long and a
 // worker is idle, or if it is awaited and only much longer ones of other programs run. So a program waits for a time in
@@ -62,6 +68,9 @@ class RepetitionQueue {
   size_t count_running_tasks(RepetitionPurpose purpose) const;
   /// Returns the number of workers that repetitions occupy, apart from audits and the runs that a frame would displace.
   size_t count_reserved_workers() const;
+  bool has_backups() const { return !get_groups(RepetitionPurpose::kBackup).empty(); }
+  /// Returns the number of backups' running repetitions that pause for the site's own tasks, like its backfill.
+  size_t count_pausable_tasks() const;
   /// Returns whether a worker has no task of any kind.
   bool has_idle_worker() const;
   /// Returns whether a retry or a second run is here, and has not started.
@@ -83,6 +92,8 @@ class RepetitionQueue {
   bool submit_next_task(RepetitionGroup& group, uint8_t priority);
   /// Submits the backups' repetitions that precede the site's own tasks.
   void submit_lagging_tasks();
+  /// Submits those that precede its backfill.
+  void submit_tasks_before_backfill();
   /// Fills the capacity that the site's own tasks have left.
   void submit_idle_tasks();
   /// Returns all running repetitions to their groups, and ends their worker processes.
@@ -133,6 +144,10 @@ class RepetitionQueue {
   void submit_audits(RepetitionPurpose purpose, absl::FunctionRef<bool(const RepetitionGroup::Entry&)> has_worker);
   /// Submits the oldest ready repetition of the backups' groups that satisfy `is_eligible`.
   bool submit_oldest_backup_task(uint8_t priority, absl::FunctionRef<bool(const RepetitionGroup&)> is_eligible);
+  /// Submits the repetitions that have waited for urgent_backup_age, or those of backfill for `max_backfill_age`, up to
+  /// each primary's share of the workers.
+  void submit_within_shares(Duration max_backfill_age, uint8_t priority);
+  static bool is_pausable(const Run& run);
 
   void schedule_poll();
   void poll_runs();

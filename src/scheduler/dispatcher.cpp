@@ -108,16 +108,18 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
 }
 
 bool Dispatcher::may_preempt_backfill(const FrameRunner& runner) const {
-  if (backfill_tasks_.empty() || service_.server.is_reserving_worker() ||
+  const size_t repetition_count = repetitions_.count_pausable_tasks();
+  if ((backfill_tasks_.empty() && repetition_count == 0) || service_.server.is_reserving_worker() ||
       compute_priority(runner) <= kMaxBackfillPriority) {
     return false;
   }
   // Backfill whose share is due keeps its workers.
   const auto rank = get_rank(runner);
-  const size_t yielding_count = std::ranges::count_if(std::views::keys(backfill_tasks_), [&](TaskId task) {
-    const auto entry = running_tasks_.find(task);
-    return entry != running_tasks_.end() && rank < get_rank(*entry->second);
-  });
+  const size_t yielding_count =
+      repetition_count + std::ranges::count_if(std::views::keys(backfill_tasks_), [&](TaskId task) {
+        const auto entry = running_tasks_.find(task);
+        return entry != running_tasks_.end() && rank < get_rank(*entry->second);
+      });
   return yielding_count > 0 && count_local_tasks() - yielding_count < get_worker_count();
 }
 
@@ -170,7 +172,7 @@ void Dispatcher::dispatch_tasks() {
   }
   if (!is_stopped_ && (update_replay_wait() || executor_.get_worker_count() == 0)) {
     repetitions_.submit_remote_tasks();
-  } else if (!is_stopped_ && (has_capacity() || !backfill_tasks_.empty())) {
+  } else if (!is_stopped_ && (has_capacity() || !backfill_tasks_.empty() || repetitions_.has_backups())) {
     for (RepetitionGroup* replay : get_replays()) {
       const bool is_backfill = is_backfill_replay(*replay, runners_, get_worker_count());
       const size_t task_limit =
@@ -189,6 +191,9 @@ void Dispatcher::dispatch_tasks() {
         throttle_timer_.start(kThrottlePollInterval, [this] { dispatch_tasks(); });
         platform_.reach_fault_point("attempt.throttled");
         continue;
+      }
+      if (repetitions_.has_backups() && compute_priority(*runner) <= kMaxBackfillPriority) {
+        repetitions_.submit_tasks_before_backfill();
       }
       while ((has_capacity() || may_preempt_backfill(*runner)) &&
              (runner->submit_next_task() || runner->submit_speculative_task())) {

@@ -56,6 +56,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
     return repetitions_.open_program(program, module_digest);
   }
   void close_program(const ProgramUid& program) override { repetitions_.close_program(program); }
+  uint8_t compute_priority(const FrameRunner& runner) const override;
   TaskId allocate_task_id() override { return ++last_task_id_; }
   void submit_task(FrameRunner& runner, Task task) override;
   void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) override;
@@ -94,7 +95,6 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   /// The least runs first: by deadline, then by the run time of its group, then by its own. Among the programs that
   /// have run for less than their share, the spanning collection with the most remaining rounds is first.
   std::tuple<int64_t, int64_t, int64_t, double> get_rank(const FrameRunner& runner) const;
-  uint8_t compute_priority(const FrameRunner& runner) const;
   /// Returns whether `runner` may start a task although the executor has no capacity, because backfill pauses for it.
   bool may_preempt_backfill(const FrameRunner& runner) const;
   const std::vector<RepetitionGroup*>& get_replays() const {

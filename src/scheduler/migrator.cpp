@@ -169,10 +169,14 @@ FrameRunner* Migrator::find_holder(const HeldAnchor& held) const {
 void Migrator::hand_over_anchor(const HeldAnchor& held, FrameRunner& runner) {
   precopier_.hand_over(runner, held.anchor, [this, held](bool is_handed_over) {
     FrameRunner* holder = find_holder(held);
-    if (!is_handed_over && holder != nullptr && should_push_body(*holder, held.anchor)) {
-      push_anchor(held, *holder);
-    } else {
+    if (is_handed_over || holder == nullptr) {
       give_anchor(held);
+    } else if (!holder->get_link().may_run_in(held.receiver_shard)) {
+      // The receiver has failed or is leaving, so the anchor stays.
+      holder->get_graph().release_anchor(held.anchor);
+      end_chunk(held.end, held.receiver);
+    } else {
+      should_push_body(*holder, held.anchor) ? push_anchor(held, *holder) : give_anchor(held);
     }
   });
 }

@@ -149,8 +149,9 @@ void FrameRunner::log_lineage(Run& run) {
       whole_result.writes = run.original_writes;
     }
     const TaskResult& result = run.remote_frees.empty() ? run.result : whole_result;
-    if (lineage_.log_task(copy_task_inputs(run), result, outputs, get_result_site(run), link_.get_local_site()) ||
-        !is_required) {
+    TaskInputs inputs = copy_task_inputs(run);
+    inputs.task.priority = is_required ? dispatcher_.compute_priority(*this) : 0;  // An active backup repeats by it.
+    if (lineage_.log_task(inputs, result, outputs, get_result_site(run), link_.get_local_site()) || !is_required) {
       return;
     }
     if (compute_result_digest(result) == kNoDigest) {

@@ -8,6 +8,8 @@ ConfirmationWindow::ConfirmationWindow(LagThrottle& throttle) : throttle_(thrott
 
 ConfirmationWindow::~ConfirmationWindow() { throttle_.remove_window(*this); }
 
+bool ConfirmationWindow::is_throttled() const { return throttle_.is_throttled(*this); }
+
 void ConfirmationWindow::add_task(const LogKey& key, uint64_t byte_count) {
   NEAP_ASSERT(last_position_ < get_task_position(key));
   last_position_ = get_task_position(key);

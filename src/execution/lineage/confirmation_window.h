@@ -36,6 +36,8 @@ class ConfirmationWindow {
   /// of the oldest, which may be running.
   Duration compute_min_lag(uint32_t worker_count) const { return compute_lag(max_repeated_count_, worker_count); }
   Duration compute_max_lag(uint32_t worker_count) const { return compute_lag(repeated_count_, worker_count); }
+  /// See LagThrottle.
+  bool is_throttled() const;
   uint64_t get_log_bytes() const { return log_bytes_; }
 
  private:

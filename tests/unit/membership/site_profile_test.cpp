@@ -58,5 +58,18 @@ TEST(SiteProfile, AnnouncedProfileAndDrainReachOtherSites) {
   EXPECT_TRUE(received == next);
 }
 
+TEST(SiteProfile, OnlyALastingOrLargeChangeOfSpeedChangesTheClass) {
+  SpeedClassFilter filter;
+  const auto update_class = [&filter](double speed, int time_s) {
+    return filter.update_class(0, speed, TimePoint(std::chrono::seconds(time_s)));
+  };
+  EXPECT_EQ(update_class(0.75, 100), 0);
+  EXPECT_EQ(update_class(1, 140), 0);
+  EXPECT_EQ(update_class(0.75, 170), 0);
+  EXPECT_EQ(update_class(0.8, 220), 0);
+  EXPECT_EQ(update_class(0.8, 230), -1);
+  EXPECT_EQ(update_class(0.5, 231), -3);
+}
+
 }  // namespace
 }  // namespace neap
