@@ -82,6 +82,7 @@ void AttemptReplay::handle_outcome(RepetitionOutcome outcome) {
   if (link_.has_failed()) {
     delegation_.reset();
     group_.cancel_repetitions();
+    link_.send_report(0);  // A halt of the attempt may be waiting for this replay.
   }
 }
 

@@ -93,9 +93,7 @@ TEST(LongTask, DoesNotBlockTheReplayOfAnotherProgram) {
     ASSERT_TRUE(get_program(fixture.client, fixture.last_program).has_ended()) << seed;
     EXPECT_EQ(fixture.finish_program(), expected_output);
     EXPECT_FALSE(get_program(fixture.client, long_program).has_ended());
-    if (fixture.count_fault_point("lineage.task_replayed") > 0 && fixture.count_fault_point("retry.completed") > 0) {
-      ++blocked_replay_count;
-    }
+    blocked_replay_count += fixture.count_fault_point("replay.returned");
   }
   EXPECT_GT(blocked_replay_count, 0);
 }
