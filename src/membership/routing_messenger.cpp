@@ -28,6 +28,8 @@ constexpr Duration kRouteConfirmationInterval = std::chrono::seconds(1);
 constexpr Duration kSilenceTimeout = std::chrono::milliseconds(200);
 /// It is also probed at this interval, because the peer's messages do not prove that the link works towards the peer.
 constexpr Duration kDirectConfirmationInterval = std::chrono::seconds(4);
+/// A site of a large pool uses dozens of paths. The peer, whose own sends go unanswered, usually notices sooner anyway.
+constexpr int kLargePoolConfirmationFactor = 4;
 /// A longer pause between sends ends the use of a path. It exceeds the retry intervals of all protocols.
 constexpr Duration kMaxSendPause = std::chrono::milliseconds(2500);
 constexpr size_t kMaxNeighborCount = 6;
@@ -111,8 +113,8 @@ void RoutingMessenger::record_direct_send(SiteId peer) {
   use.send_time = now;
   use.unanswered_send_time = use.unanswered_send_time.value_or(now);
   const bool is_doubtful = is_partitioned() || (now > *use.unanswered_send_time + kSilenceTimeout && !is_congested());
-  if ((is_doubtful && !is_directly_confirmed(peer)) ||
-      now > use.start_time + platform_.dilate_time(kDirectConfirmationInterval)) {
+  const Duration interval = kDirectConfirmationInterval * (is_large_pool(view_) ? kLargePoolConfirmationFactor : 1);
+  if ((is_doubtful && !is_directly_confirmed(peer)) || now > use.start_time + platform_.dilate_time(interval)) {
     use.start_time = now;
     probe_peer(peer);
   }

@@ -28,6 +28,8 @@ constexpr size_t kMaxEarlySplitCount = 48;
 /// Up to this many chains of spawned frames take turns, so that the last ones of a pool end together.
 constexpr size_t kMaxChainCount = 8;
 constexpr uint64_t kMaxChainLead = 8;
+/// Bounds the searches in the stack of a recursion, for a frame that cannot wait and for the largest subtrees.
+constexpr ptrdiff_t kMaxUrgentSearchLength = 256;
 
 /// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
 /// its oldest quarter would be nearly all of the work.
@@ -110,7 +112,9 @@ void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
   is_producer_[index] = result.frames.size() + result.keyed_tokens.size() > 1;
   is_quick_split_[index] =
       result.frames.size() > 1 && result.writes.empty() && result.keyed_tokens.empty() && run_time < kMaxQuickSplitTime;
-  can_wait_[index] = run_time > kMaxQuickSplitTime && result.keyed_tokens.empty();
+  const auto can_wait = [this](const NewFrame& frame) { return can_wait_[frame.spec.microthread % can_wait_.size()]; };
+  can_wait_[index] =
+      result.keyed_tokens.empty() && (run_time > kMaxQuickSplitTime || std::ranges::any_of(result.frames, can_wait));
   const bool is_entry_split =
       microthread == abi::kEntryMicrothread || (entry_split_count_ > 0 && is_quick_split_[index]);
   entry_split_count_ = is_entry_split ? entry_split_count_ + 1 : 0;
@@ -132,7 +136,7 @@ Duration ReadyQueue::get_leaf_time() const {
   };
   // In depth-first order, the frames that stand for subtrees are the oldest.
   return tasks_since_long_leaf_ < kMaxEarlySplitCount &&
-                 std::ranges::none_of(spawned_ | std::views::take(kConsumerSearchLength), is_producer)
+                 std::ranges::none_of(spawned_ | std::views::take(kMaxRecursionStackSize), is_producer)
              ? leaf_time_
              : Duration();
 }
@@ -197,7 +201,8 @@ Frame& ReadyQueue::pop_keyed_frame() {
   }
   const auto first = find_keyed_frame(collection_turns_.front());
   Frame& frame = *first->second;
-  if (Frame* spawned = std::exchange(frame.is_step, false) ? take_spawned_frame(~can_wait_, 1) : nullptr) {
+  if (Frame* spawned =
+          std::exchange(frame.is_step, false) ? take_spawned_frame(~can_wait_, kMaxUrgentSearchLength) : nullptr) {
     return *spawned;
   }
   collection_turns_.pop_front();
@@ -244,10 +249,11 @@ Frame& ReadyQueue::pop_frame() {
   } else if (is_oldest_an_outlier()) {
     frame = spawned_.front();
     spawned_.pop_front();
-  } else if (frame = take_quick_split(); frame == nullptr) {
-    frame = &pop_spawned_frame();
+  } else if (tasks_since_long_leaf_ < kMaxEarlySplitCount) {
+    frame = take_spawned_frame(~can_wait_, kMaxUrgentSearchLength);
   }
-  return *frame;
+  frame = frame != nullptr ? frame : take_quick_split();
+  return frame != nullptr ? *frame : pop_spawned_frame();
 }
 
 ReadyQueue::KeyedFrames::const_iterator ReadyQueue::find_keyed_frame(uint64_t collection) const {
@@ -322,6 +328,17 @@ const Frame* ReadyQueue::get_oldest_continuation() const {
 
 std::vector<Frame*> ReadyQueue::take_continuation_share() {
   auto& frames = is_oldest_a_join() ? joins_ : spawned_;
+  if (&frames == &spawned_ && tasks_since_long_leaf_ < kMaxEarlySplitCount) {
+    // Quick splits and steals have put large subtrees above older leaves.
+    const auto get_rank = [this](const Frame* frame) {
+      return is_producer_[frame->header.spec.microthread % is_producer_.size()] ? frame->depth : UINT64_MAX;
+    };
+    std::ranges::stable_sort(frames.begin(), frames.begin() + std::min(std::ssize(frames), kMaxUrgentSearchLength), {},
+                             get_rank);
+    if (get_rank(frames.front()) == UINT64_MAX && frames.size() <= kMaxRecursionStackSize) {
+      return take_leaves((frames.size() + 1) / 2);
+    }
+  }
   group_by_shared_reads(frames);
   // In a recursion, the siblings at the bottom of the stack are as much work as all that is above them.
   const auto is_sibling = [&frames](const Frame* frame) { return frame->depth == frames.front()->depth; };

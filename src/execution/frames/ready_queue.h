@@ -19,6 +19,7 @@ namespace neap {
 ///      Of one depth, those that feed other shards are first. Each step of a stencil lets one spawned frame
 ///      overtake it, if that may be about to create a tile;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
+///      Among long leaves, one that may be about to create a tile is first, since a whole stencil may wait for it.
 /// Above `max_spawned_count` spawned frames, one that does not increase their number runs first. Among a few
 /// long tasks, a quick split runs first, since the load that it stands for is otherwise hidden from thieves.
 /// So does a single frame of another microthread below a backlog of leaves, whose commit may have to wait.
@@ -104,7 +105,7 @@ class ReadyQueue {
   size_t max_spawned_count_;
   std::bitset<256> is_producer_;     ///< By microthread modulo its size: whether the last task fed several frames.
   std::bitset<256> is_quick_split_;  ///< Likewise: whether that task was also short and wrote nothing.
-  std::bitset<256> can_wait_;        ///< Likewise: whether that task was long and sent no keyed token.
+  std::bitset<256> can_wait_;        ///< Likewise: whether it sent no keyed token, and was long or spawned such a task.
   std::bitset<256> feeds_others_;    ///< Likewise: whether any task fed a continuation frame, or several anchors.
   std::bitset<256> is_deferred_;     ///< Likewise: whether tasks have run, and none did that.
   uint64_t tasks_since_long_task_ = 0;

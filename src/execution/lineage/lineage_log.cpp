@@ -124,6 +124,15 @@ bool LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, st
       borrowed_bytes += shard_.is_borrowed({}, input) ? input.size() : 0;
     }
   }
+  // The next steps of a stencil read the same inputs, so those pay for themselves, however large they are.
+  uint64_t recurring_bytes = 0;
+  for (const ItemSnapshot& item : inputs.task.items) {
+    if (item.access.item.kind == ItemKind::kInput && !result.keyed_tokens.empty()) {
+      has_read_input_ = true;
+      recurring_bytes += bodies_.find_body(item.body) ? 0 : item.body.size();
+    }
+  }
+  new_bytes -= std::min(new_bytes, recurring_bytes);
   if (result_digest == kNoDigest ||
       !(window_ ? count_record_bytes(record, *platform_.limits) <= kMaxRecordBytes
                 : reserve_input_budget(inputs, record, new_bytes - borrowed_bytes, count_body_bytes(outputs)))) {
@@ -391,7 +400,8 @@ void LineageLog::finish_flush(Flush flush, std::vector<Mutation>& mutations) {
   }
   bodies_.release_bodies(flush.generation.input_ids);
   std::ranges::copy(flush.generation.read_ids, std::back_inserter(recent_read_ids_));
-  if (const TimePoint now = platform_.loop.get_time(); !window_ || now - read_rotation_time_ >= kMinReadRetentionTime) {
+  if (const TimePoint now = platform_.loop.get_time();
+      (!window_ && !has_read_input_) || now - read_rotation_time_ >= kMinReadRetentionTime) {
     bodies_.release_bodies(std::exchange(previous_read_ids_, std::exchange(recent_read_ids_, {})));
     read_rotation_time_ = now;
   }

@@ -159,6 +159,7 @@ class LineageLog {
   /// The Generation::read_ids of the flushes since `read_rotation_time_`, and of those of the period before.
   std::vector<BodyId> recent_read_ids_;
   std::vector<BodyId> previous_read_ids_;
+  bool has_read_input_ = false;  ///< A step of a stencil has read an input of the program.
   TimePoint read_rotation_time_ = platform_.loop.get_time();
   std::optional<ConfirmationWindow> window_;
   std::vector<BodyId> pinned_ids_;

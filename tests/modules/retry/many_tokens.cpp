@@ -33,7 +33,8 @@ void send_index(neap::Context& context, neap::Item<int> anchor, size_t index) {
                index);
 }
 
-void do_nothing() {}
+/// It writes, so that it is no leaf, which `move_anchor` would overtake before a thief could take that.
+void create_filler(neap::Context& context) { context.create_item<int>(0); }
 
 /// Each write moves the anchor to the site that has stolen this frame.
 void move_anchor(neap::Context& context, neap::Item<int> anchor, size_t remaining_count) {
@@ -41,7 +42,7 @@ void move_anchor(neap::Context& context, neap::Item<int> anchor, size_t remainin
   send_index(context, anchor, remaining_count);
   if (remaining_count > 0) {
     for (int index = 0; index < 20; ++index) {
-      context.spawn<do_nothing>();
+      context.spawn<create_filler>();
     }
     context.spawn<move_anchor>(anchor, remaining_count - 1);
   }
