@@ -33,4 +33,21 @@ With tasks of 200 ms, three distant sites cut 73 s to 38 s, so they are still us
 A backup with no workers still turns lineage off. Placement now avoids that while a second working site exists, except in a drain to servers. Logging regardless was tried too briefly to keep: one worker and three servers sent 21 MB for
 77 MB of tiles, with no baseline measured.
 
-Frames without anchors are stolen without regard to distance, and the cost model has no shared uplink.
+The cost model has no shared uplink.
+
+## Steals
+
+A scatter gave a distant site its share of each phase, and it stole any frame that had waited for 1 ms. Now a scatter stays in its office, and a distant thief needs a backlog of 16 round trips.
+Simulated, in multiples of the time on three near sites; seed 1 before, and seeds 1 to 3 after:
+
+| Tasks of a phase | One distant site, before | After | Three, before | After |
+|---|---|---|---|---|
+| 6 of 3 ms | 4.22 | 1.01 to 1.04 | 5.97 | 1.07 to 1.11 |
+| 24 of 3 ms | 2.52 | 1.01 to 1.04 | 3.21 | 1.03 |
+| 96 of 3 ms | 1.34 | 1.03 to 1.05 | 1.85 | 1.08 to 1.13 |
+| 12 of 20 ms | 1.34 | 1.01 to 1.02 | 1.44 | 1.01 to 1.03 |
+| 48 of 20 ms | 0.92 | 1.02 to 1.03 | 0.90 | 1.03 to 1.07 |
+| 48 of 200 ms | | | 0.62 | 0.62 to 0.65 |
+
+So one distant site costs at most 5%, and three up to 13%, whose cause is not traced. The fifth row has lost its gain: a backlog of 8 round trips kept it with one site (0.92), but cost 7% with three.
+It has not run on real processes.

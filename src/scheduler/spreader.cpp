@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "membership/large_pool.h"
+#include "membership/site_profile.h"
 
 namespace neap {
 namespace {
@@ -30,6 +31,15 @@ const std::vector<Spreader::RingEntry>& Spreader::get_ring(AttemptLink& link) {
     if (config.kind == link.get_shard().get_kind() && is_working_shard(view, config, link.get_site_filter())) {
       shards.emplace(config.primary.site, id);
     }
+  }
+  // A burst does not know how long its frames take. So distant sites steal theirs, unless no site is near.
+  const SiteId local_site = membership_.get_local_process().site;
+  const auto is_distant = [&](const auto& entry) {
+    return entry.first != local_site &&
+           estimate_round_trip(view.sites.at(local_site), view.sites.at(entry.first)) >= kMinDistantRoundTrip;
+  };
+  if (shards.contains(local_site) && std::ranges::count_if(shards, is_distant) + 1 < std::ssize(shards)) {
+    std::erase_if(shards, is_distant);
   }
   ring_.clear();
   for (const auto& [site, shard] : shards) {

@@ -11,6 +11,8 @@ using Kind = StealRequest::Kind;
 
 /// A moved leaf is saved, sent and has its items fetched, and its token comes back.
 constexpr int kLeafMoveRoundTripCount = 4;
+/// A distant thief takes half of a backlog, and its tokens may also wait for a backup beyond the distance.
+constexpr int kDistantMoveRoundTripCount = 4 * kLeafMoveRoundTripCount;
 /// A dilated site gives leaves only if it has this many times the thief's load. Its run times vary so much that leaves
 /// would move back and forth.
 constexpr int kDilatedImbalanceRatio = 3;
@@ -131,6 +133,15 @@ Duration get_min_victim_load(const StealRequest& request) {
   // A busy thief gains nothing at once, so it only relieves a site that would otherwise finish long after the rest.
   return request.kind == Kind::kBusy && !request.is_running_low ? 4 * Duration(request.load_ns) + 100ms
                                                                 : Duration(request.load_ns);
+}
+
+bool outlasts_distant_move(const FrameRunner& runner, Duration round_trip, TimePoint now, uint32_t worker_count) {
+  const Duration move_time = kDistantMoveRoundTripCount * round_trip;
+  // The oldest frame of a recursion stands for about as much work as has run since it became ready.
+  const ReadyQueue& queue = runner.get_graph().get_ready_queue();
+  const Frame* oldest = queue.get_oldest_continuation();
+  return (oldest != nullptr && queue.get_leaf_time() == Duration() && now - oldest->ready_time >= move_time) ||
+         estimate_run_time(runner, runner.get_backlog_count()) >= move_time * worker_count;
 }
 
 bool forward_frame(FrameRunner& runner, SiteId thief, const StealRequest& request, Duration saved_time) {

@@ -2,6 +2,7 @@
 
 #include "execution/frames/site_handoff.h"
 #include "membership/large_pool.h"
+#include "membership/site_profile.h"
 #include "parameters/scheduler.h"
 #include "scheduler/steal_policy.h"
 
@@ -122,12 +123,24 @@ bool Victim::serve_request(SiteId thief, StealRequest request) {
       is_first_burst(kArrivalLatencyCount * start_latency_.value_or(kMaxStartLatency)) &&
       runners[0]->get_backlog_count() <= parameters::max_burst_share_count * dispatcher_.get_worker_count() &&
       estimate_run_time(*runners[0], 1) <= start_latency_.value_or(kMaxStartLatency) / kArrivalLatencyCount;
-  if (is_needed_here || is_unfolding || !share_frames(dispatcher_, thief, request, platform_.loop.get_time())) {
+  if (is_needed_here || is_unfolding || is_too_distant(thief, runners) ||
+      !share_frames(dispatcher_, thief, request, platform_.loop.get_time())) {
     return false;
   }
   send_reply(thief, true);
   place_frames();
   return true;
+}
+
+bool Victim::is_too_distant(SiteId thief, std::span<FrameRunner* const> runners) const {
+  const View& view = membership_.get_view();
+  const SiteInfo* local_site = view.find_site(membership_.get_local_process().site);
+  const Duration round_trip =
+      local_site == nullptr ? Duration() : estimate_round_trip(*local_site, view.sites.at(thief));
+  return round_trip >= kMinDistantRoundTrip && dispatcher_.get_worker_count() > 0 &&
+         std::ranges::none_of(runners, [&](const FrameRunner* runner) {
+           return outlasts_distant_move(*runner, round_trip, platform_.loop.get_time(), dispatcher_.get_worker_count());
+         });
 }
 
 std::vector<LoadHint> Victim::list_hints() const {

@@ -30,6 +30,8 @@ class Victim {
 
  private:
   bool serve_request(SiteId thief, StealRequest request);
+  /// Returns whether the frames of `runners` would end here before they could end on `thief`, for its distance alone.
+  bool is_too_distant(SiteId thief, std::span<FrameRunner* const> runners) const;
   void send_reply(SiteId thief, bool is_work_sent);
   std::vector<LoadHint> list_hints() const;
   /// Returns whether the attempt of the last burst has been here for under `max_age`. Other sites may then seem idle

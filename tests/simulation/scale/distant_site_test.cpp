@@ -26,6 +26,12 @@ class MixedPool : public ScaleFixture {
     wait_for_output(submit_stencil(side, step_count, 32768));
     return measure_seconds_since("stencil_s", start_time);
   }
+
+  double measure_phases_s(int width, int phase_count) {
+    const TimePoint start_time = simulator.get_time();
+    wait_for_output(submit_module("hashing_tasks", {"phases", std::to_string(width), std::to_string(phase_count)}));
+    return measure_seconds_since("phases_s", start_time);
+  }
 };
 
 TEST(DistantSites, AreKnownToAllAndBackNoTasksOfNearOnes) {
@@ -58,6 +64,21 @@ TEST_P(DistantSiteCost, IsUnderFivePercentOfAStencilWithShortRounds) {
 TEST_P(DistantSiteCost, IsAGainForAStencilWithLongRounds) {
   const double near_s = MixedPool(3, 0, 200ms, GetParam()).measure_stencil_s(6, 30);
   EXPECT_LT(MixedPool(3, 3, 200ms, GetParam()).measure_stencil_s(6, 30), 0.9 * near_s);
+}
+
+TEST_P(DistantSiteCost, IsSmallForShortPhases) {
+  for (const auto& [width, task_time] : {std::pair(6, 3ms), {96, 3ms}, {12, 20ms}}) {
+    SCOPED_TRACE(fmt::format("{} tasks of {} ms", width, task_time.count()));
+    const auto phase_count = static_cast<int>(60s / task_time / width);
+    const double near_s = MixedPool(3, 0, task_time, GetParam()).measure_phases_s(width, phase_count);
+    EXPECT_LT(MixedPool(3, 1, task_time, GetParam()).measure_phases_s(width, phase_count), 1.1 * near_s);
+    EXPECT_LT(MixedPool(3, 3, task_time, GetParam()).measure_phases_s(width, phase_count), 1.2 * near_s);
+  }
+}
+
+TEST_P(DistantSiteCost, IsAGainForLongPhases) {
+  const double near_s = MixedPool(3, 0, 200ms, GetParam()).measure_phases_s(48, 10);
+  EXPECT_LT(MixedPool(3, 3, 200ms, GetParam()).measure_phases_s(48, 10), 0.7 * near_s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DistantSiteCost, testing::Range<uint64_t>(1, 4));
