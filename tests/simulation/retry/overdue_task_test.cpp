@@ -269,6 +269,24 @@ TEST(SlowSite, IsSuspendedWithTheReason) {
               testing::ContainsRegex("hash_seed had not ended after [0-9]+ ms, and took 100 ms on site"));
 }
 
+TEST(OverdueTask, SuspendsNoSiteWhoseDaemonTakesItsCore) {
+  RetryFixture fixture(4, 100ms, 1, {.audit_fraction = 0});
+  fixture.client.submit_program(RetryFixture::make_program("phases", 8, 1000));
+  Simulator& simulator = fixture.cluster.get_simulator();
+  simulator.run_for(2s);
+  // Each message now takes the daemon so long that it uses most of a core.
+  HostOptions options = fixture.cluster.get_host(3).get_options();
+  const HostOptions initial_options = options;
+  options.message_cpu_time = 10ms;
+  fixture.cluster.get_host(3).set_options(options);
+  fixture.break_site(3, {WorkerFault::Kind::kStall});
+  simulator.run_for(10s);
+  EXPECT_GE(fixture.count_fault_point("retry.completed"), 6);
+  EXPECT_EQ(fixture.count_fault_point("retry.site_suspended"), 0);
+  fixture.cluster.get_host(3).set_options(initial_options);
+  EXPECT_TRUE(simulator.run_until([&] { return fixture.count_fault_point("retry.site_suspended") > 0; }, 10s));
+}
+
 TEST(OverdueTask, RunsOnABusySite) {
   RetryFixture fixture(3, 100ms);
   fixture.client.submit_program(RetryFixture::make_program("phases", 3000, 1));
