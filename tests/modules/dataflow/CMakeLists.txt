@@ -1,4 +1,5 @@
 neap_add_module(hashed_ring SOURCES hashed_ring.cpp)
+neap_add_module(fused_ring SOURCES fused_ring.cpp)
 neap_add_module(random_program SOURCES random_program.cpp)
 neap_add_module(edge_cases SOURCES edge_cases.cpp)
 neap_add_module(invalid_programs SOURCES invalid_programs.cpp)

@@ -74,11 +74,13 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 }
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
-  for (const std::string name : {"account_transfers", "accumulation_rounds", "checked_values", "cholesky",
-                                 "contended_arrays",  "contended_writers",   "element_reuse",  "fast_producer",
-                                 "fibonacci",         "hashed_ring",         "hot_items",      "invalid_programs",
-                                 "job_queue",         "long_chains",         "mixed_rounds",   "named_item_programs",
-                                 "named_operations",  "racy_accesses",       "random_program", "read_shapes",
+  for (const std::string name : {"account_transfers", "accumulation_rounds", "checked_values",
+                                 "cholesky",          "contended_arrays",    "contended_writers",
+                                 "element_reuse",     "fast_producer",       "fibonacci",
+                                 "fused_ring",        "hashed_ring",         "hot_items",
+                                 "invalid_programs",  "job_queue",           "long_chains",
+                                 "mixed_rounds",      "named_item_programs", "named_operations",
+                                 "racy_accesses",     "random_program",      "read_shapes",
                                  "stencil",           "transaction_cases",   "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
@@ -233,7 +235,29 @@ ProgramCase ProgramGenerator::draw_fork_join() {
   return compare_with_single_machine(make_case("fibonacci", random_.draw_count(3, 11)));
 }
 
+void ProgramGenerator::enable_fused_rings() {
+  has_fused_rings_ = true;
+  generators_.insert(generators_.end(), generators_.size(), &ProgramGenerator::draw_stencil);
+}
+
+ProgramCase ProgramGenerator::draw_fused_ring() {
+  std::string features = "-";
+  for (const char letter : std::string_view("abcosw")) {
+    features += random_.draw_chance(0.3) ? letter : '-';
+  }
+  const uint32_t tile_count = random_.draw_count(1, 4 * std::min(site_count_, 6U));
+  const uint32_t cell_count = random_.draw_value({4, 600, 2100});
+  const uint32_t halo_count = random_.draw_value({1, 200});
+  const uint32_t step_count = random_.draw_count(10, 30);
+  const uint32_t irregular_period = random_.draw_value({0, 0, 60});
+  return compare_with_single_machine(
+      make_case("fused_ring", tile_count, cell_count, halo_count, step_count, features, irregular_period));
+}
+
 ProgramCase ProgramGenerator::draw_stencil() {
+  if (has_fused_rings_) {
+    return draw_fused_ring();
+  }
   const uint32_t tile_count = random_.draw_count(3, 3 * site_count_);
   if (random_.draw_chance(0.7)) {
     const uint32_t halo_count = random_.draw_value({4, 300, 600});

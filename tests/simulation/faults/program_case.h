@@ -58,6 +58,8 @@ class ProgramGenerator {
   ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder& recorder, uint64_t seed, uint32_t site_count,
                    uint32_t key_count);
 
+  /// Makes half of the programs stencils, whose keyed frames can be fused.
+  void enable_fused_rings();
   ProgramCase draw_program();
   /// Makes draw_program() return only programs whose placement depends on their reads.
   void select_read_shapes() { generators_ = {&ProgramGenerator::draw_read_shape}; }
@@ -99,6 +101,7 @@ class ProgramGenerator {
   ProgramCase draw_element_reuse();
   ProgramCase draw_fast_producer();
   ProgramCase draw_fork_join();
+  ProgramCase draw_fused_ring();
   ProgramCase draw_stencil();
   ProgramCase draw_named_operations();
   ProgramCase draw_read_shape();
@@ -115,6 +118,7 @@ class ProgramGenerator {
   double cancel_probability_;
   std::vector<Generator> generators_;
   uint32_t shared_array_part_count_ = 0;
+  bool has_fused_rings_ = false;
   bool is_durable_ = false;  ///< Of the program that is being drawn.
 };
 

@@ -74,6 +74,8 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.min_overlay_site_count = trade_off_random.draw_value({0, 64});
   options.host.limits.max_fused_call_time =
       options.executor.max_task_duration * trade_off_random.draw_value({1, 97, 100, 400}) / 100;
+  options.host.limits.max_keyed_fusion_time =
+      options.executor.max_task_duration * RandomSource(options.seed + 3).draw_value({2, 4, 16, 64});
   options.host.handshake_cpu_time = trade_off_random.draw_value<Duration>({0ms, 0ms, 4ms, 40ms});
   options.host.has_private_memory = true;
   options.host.limits.scrub_pause = trade_off_random.draw_value<Duration>({1s, 10s, 1h});
@@ -129,7 +131,8 @@ SimulatedClusterOptions add_recalls(SimulatedClusterOptions options, uint64_t se
 }
 
 bool has_active_backups(uint64_t seed) {
-  return is_in_range(seed, SeedRange::kActiveBackups) || is_in_range(seed, SeedRange::kActiveBackupParameters);
+  return is_in_range(seed, SeedRange::kActiveBackups) || is_in_range(seed, SeedRange::kActiveBackupParameters) ||
+         is_in_range(seed, SeedRange::kActiveBackupFusion);
 }
 
 std::string describe_cluster(SimulatedCluster& cluster, const View& view) {
@@ -175,7 +178,9 @@ class Scenario {
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
-        faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification) || has_durable_restarts_,
+        faulty_site_(&cluster_, ~seed,
+                     is_in_range(seed, SeedRange::kFalsification) || is_in_range(seed, SeedRange::kFalsifiedFusion) ||
+                         has_durable_restarts_,
                      has_active_backups_ ? 0.7 : 0.2),
         witnesses_(&cluster_, report_.counters),
         cluster_(add_witnesses(add_recalls(
@@ -196,6 +201,10 @@ class Scenario {
     }
     if (is_in_range(seed, SeedRange::kDiskWithdrawals)) {
       injector_.enable_disk_withdrawals();
+    }
+    if (is_in_range(seed, SeedRange::kFusion) || is_in_range(seed, SeedRange::kActiveBackupFusion) ||
+        is_in_range(seed, SeedRange::kFalsifiedFusion)) {
+      generator_.enable_fused_rings();
     }
     // Items move only if some sites are under memory pressure and others are not.
     for (size_t index = 0; index < cluster_.get_site_count(); index += 3) {

@@ -22,6 +22,9 @@ enum class SeedRange : uint8_t {
   kDiskWithdrawals = 34,     ///< Sites also report stalled disks; see membership/disk_withdrawal.h.
   kActiveBackups = 40,       ///< As kVerification, but with active backups, programs of all kinds and a faulty site.
   kActiveBackupParameters = 41,  ///< Both kActiveBackups and kParameters, and so also the branches of large pools.
+  kFusion = 60,                  ///< Stencils are long and frequent, and their keyed frames are fused.
+  kActiveBackupFusion = 61,      ///< Both kActiveBackups and kFusion.
+  kFalsifiedFusion = 62,         ///< Both kFalsification and kFusion.
 };
 
 inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;

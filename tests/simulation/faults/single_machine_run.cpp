@@ -11,7 +11,8 @@ namespace neap::faults {
 
 ProgramResult run_on_single_machine(const std::vector<catalog::Request>& submission) {
   Simulator simulator(0);
-  Platform& platform = simulator.add_host("single-machine").start_process();
+  // A reference must not share the defects of fused tasks.
+  Platform& platform = simulator.add_host("single-machine", {.limits = {.max_keyed_fusion_time = {}}}).start_process();
   platform.logger.set_level(spdlog::level::off);
   LocalMembership membership(platform.loop);
   LocalMessenger messenger(platform.loop);

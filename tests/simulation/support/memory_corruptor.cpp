@@ -40,8 +40,16 @@ class TaskValueObserver::ObservingExecutor final : public ForwardingExecutor, pr
     for (const Buffer& slot : task.slots) {
       observe_value(Role::kToken, slot);
     }
-    for (const ItemSnapshot& item : task.is_fused() ? task.fusion.items : task.items) {
-      observe_value(Role::kItem, item.body);
+    for (const FusedFrame& frame : task.fusion.keyed_frames) {
+      observe_value(Role::kArguments, frame.spec.arguments);
+      for (const std::optional<Buffer>& slot : frame.slots) {
+        observe_value(Role::kToken, slot.value_or(Buffer()));
+      }
+    }
+    for (const auto* items : {&task.items, &task.fusion.items}) {
+      for (const ItemSnapshot& item : *items) {
+        observe_value(Role::kItem, item.body);
+      }
     }
     ForwardingExecutor::submit_task(std::move(task));
   }
