@@ -28,6 +28,10 @@ NEAP_PARAMETER(size_t, keyed_prefetch_count_per_worker, 48, 0, 128);
 NEAP_PARAMETER(size_t, max_fetch_count_per_worker, 512, 2, 2048);
 /// Bounds the memory of results whose frames wait for a failover.
 NEAP_PARAMETER(size_t, max_speculation_count_per_worker, 3, 1, 12);
+/// Interior frames get a fused task of their own from this run time on, which is about what a task costs the site.
+NEAP_PARAMETER(Duration, min_interior_task_time, 400us, 1us, 100ms);
+/// Each of several workers gets this many fused tasks in a step of a stencil, so that it has one while another commits.
+NEAP_PARAMETER(size_t, fused_task_count_per_step, 3, 1, 12);
 /// Long enough to hide the round trip to the worker. The results of a batch wait for its end.
 NEAP_PARAMETER(Duration, update_batch_time, 4ms, 100us, 40ms);
 /// Bounds a batch of very short updates.

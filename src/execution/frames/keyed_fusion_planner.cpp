@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "parameters/execution.h"
 #include "task/keyed_frames.h"
 
 namespace neap {
@@ -84,25 +85,31 @@ Duration KeyedFusionPlanner::estimate_call_time(const Frame& frame) const {
 }
 
 std::vector<Frame*> KeyedFusionPlanner::select_siblings(const Frame& leader, uint32_t worker_count) const {
-  const bool is_coupled = graph_.is_coupled();
   std::vector<Frame*> frames;
-  bool has_border_frame = !leader.is_interior;
+  bool has_border_frame = !leader.is_interior && graph_.is_coupled();
+  std::optional<size_t> border_end;
+  Duration interior_time{};
   size_t remaining_visit_count = kMaxFrameCount * worker_count;
   graph_.get_ready_queue().visit_keyed_frames(leader.header.anchor.low, [&](Frame& frame) {
-    if (is_coupled && has_border_frame && frame.is_interior) {
-      return false;
-    }
     if (frame.header.spec.microthread == leader.header.spec.microthread &&
         frame.depth - leader.depth < kMaxDepthOffset && is_fusible(frame)) {
+      if (has_border_frame && frame.is_interior) {
+        border_end = border_end.value_or(frames.size());
+        interior_time += estimate_call_time(frame);
+      }
       frames.push_back(&frame);
-      has_border_frame = has_border_frame || !frame.is_interior;
+      has_border_frame = has_border_frame || (!frame.is_interior && graph_.is_coupled());
     }
-    return --remaining_visit_count > 0;
+    return --remaining_visit_count > 0 && interior_time < parameters::min_interior_task_time;
   });
+  if (border_end && interior_time >= parameters::min_interior_task_time) {
+    frames.resize(*border_end);
+  }
   // Each worker runs one task, and can hold one more.
   const size_t share_count = worker_count - task_count_ % worker_count;
+  const size_t step_task_count = worker_count > 1 ? worker_count * parameters::fused_task_count_per_step : 1;
   const size_t max_count = std::min(
-      {frames.size() / share_count, kMaxFrameCount - 1, (graph_.get_anchors().get_live_count() - 1) / worker_count});
+      {frames.size() / share_count, kMaxFrameCount - 1, (graph_.get_anchors().get_live_count() - 1) / step_task_count});
   const size_t max_bytes = platform_.is_under_memory_pressure() ? kMaxInputBytesUnderPressure : kMaxInputBytes;
   const auto count_bytes = [this](const Frame& frame) {
     return frame.byte_count + graph_.get_placement().get_body_size(frame.header.anchor);

@@ -2,10 +2,11 @@
 //
 // A task takes the ready frames of its leader's collection and microthread, in the order of the ready queue:
 //   - It ends before the first interior frame that follows a border frame, so that the tokens for other shards travel
-//     while the interior runs.
+//     while the interior runs. An interior that is too short for a task of its own is included.
 //   - It takes one worker's share of them, and no more than fit in SiteLimits::max_keyed_fusion_time.
 //   - It also gets the frames that wait on the same anchors, which its calls may complete.
-// While each worker has such a task, frames that become ready are not queued one by one. They wait for a task to end.
+// While a site's only worker has such a task, frames that become ready are not queued one by one, but wait for its end.
+// Several workers would idle for that (journal/keyed-fusion.md).
 //
 // A microthread qualifies after a series of separate tasks whose effects a fused task permits. A task with other
 // effects, or a fused task that fails, starts a series of twice the length, so the cause of a failure soon runs alone.
@@ -33,9 +34,7 @@ class KeyedFusionPlanner {
   std::optional<Plan> plan_task(const Frame& leader, uint32_t worker_count, Transaction& transaction);
   void end_task() { --task_count_; }
   /// Returns whether the ready frames should wait for the end of a fused task.
-  bool is_saturated(uint32_t worker_count) const {
-    return task_count_ > 0 && task_count_ >= worker_count && !has_left_frames_;
-  }
+  bool is_saturated(uint32_t worker_count) const { return worker_count == 1 && task_count_ > 0 && !has_left_frames_; }
 
   /// `frame` is keyed.
   void record_result(const Frame& frame, const TaskResult& result, bool has_requested_access);

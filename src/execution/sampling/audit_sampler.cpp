@@ -60,6 +60,10 @@ void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
     debt = {};
     return;
   }
+  // This spares most refused tasks their encoding.
+  if (!is_speed_sample_ && auditor == backup && !task.items.empty() && !can_reference(task.items.front().body)) {
+    return;
+  }
   const Message whole_inputs = encode_task_inputs(inputs, result);
   Message sent_inputs = whole_inputs;
   if ((!is_speed_sample_ || whole_inputs.get_byte_count() > kMaxSpeedSampleBytes) &&
@@ -95,12 +99,16 @@ void AuditSampler::reduce_debt(uint32_t microthread, Duration run_time) {
   debts_.at(microthread).run_time -= std::max(run_time, 1ns);
 }
 
+bool AuditSampler::can_reference(const Buffer& input) const {
+  return !lineage_.is_derivable(input) || audited_output_ids_.contains(input.get_tag());
+}
+
 bool AuditSampler::insert_references(Message& inputs) const {
   for (Buffer& input : inputs.attachments) {
+    if (!can_reference(input)) {
+      return false;
+    }
     if (lineage_.is_derivable(input)) {
-      if (!audited_output_ids_.contains(input.get_tag())) {
-        return false;
-      }
       input = make_body_reference(input.get_tag());
     } else if (const std::optional<BodyId> id = lineage_.find_unborrowed_body(input)) {
       input = make_body_reference(*id);

@@ -26,6 +26,8 @@ class AuditSampler {
   void reduce_debt(uint32_t microthread, Duration run_time);
 
  private:
+  /// Returns false for an output of a logged task that the backup has not repeated.
+  bool can_reference(const Buffer& input) const;
   struct Debt {
     Duration run_time{};
     Duration time_since_offer{};

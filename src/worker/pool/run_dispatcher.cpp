@@ -112,7 +112,8 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
   if (program.waiting_runs.empty()) {
     waiting_programs_.insert(task->start.task.is_audit ? waiting_programs_.begin() : waiting_programs_.end(), &program);
   }
-  if (const Task& next = task->start.task; !next.is_audit && next.program != last_program_) {
+  const Task& next = task->start.task;
+  if (!next.is_audit && next.program != last_program_) {
     contended_run_count_ =
         std::exchange(last_program_, next.program) == ProgramUid() ? 0 : kContendedRunCountPerWorker * worker_count_;
   } else if (contended_run_count_ > 0) {
@@ -120,12 +121,13 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
   }
   const uint64_t long_task_ns = contended_run_count_ > 0 ? kExclusiveTaskNs : kLongTaskNs;
   // The run times of earlier commands say nothing about the next, so no task may be queued behind one.
-  const uint32_t weight_ns = task->is_cancelled                ? kMinCommandNs
-                             : program.module->runs_commands() ? kWorkerCapacityNs
-                             : task->start.task.is_fused()
-                                 ? kWorkerCapacityNs / 2
-                                 : program.estimator.get_weight_ns(task->start.task.microthread,
-                                                                   1 + task->start.task.followers.size(), long_task_ns);
+  const uint32_t weight_ns =
+      task->is_cancelled                ? kMinCommandNs
+      : program.module->runs_commands() ? kWorkerCapacityNs
+      : next.is_fused() && !next.has_keyed_fusion()
+          ? kWorkerCapacityNs / 2
+          : std::max(program.estimator.get_weight_ns(next.microthread, 1 + next.followers.size(), long_task_ns),
+                     next.is_fused() ? kWorkerCapacityNs / 2 : 0);
   program.waiting_runs.push_back({std::move(task), weight_ns});
   waiting_weight_ns_ += weight_ns;
   ++run_count_;
@@ -166,7 +168,8 @@ void RunDispatcher::wake_worker(Worker& worker) {
                                ? cores.compute_claims(worker.core_table_index, priority)
                                : CpuClaims();
   CpuMask cpu = 0;
-  if ((worker.weight_ns >= kWorkerCapacityNs || claims.has_loop) &&
+  if ((worker.weight_ns >= kWorkerCapacityNs || claims.has_loop ||
+       worker.runs.front().task->start.task.has_keyed_fusion()) &&
       std::cmp_greater_equal(2 * std::popcount(claims.busy_mask), worker_count_)) {
     // The CPU of this thread is the last choice among the free ones.
     cpu = cpus_.select_cpu(claims.busy_mask, ~cpus_.get_current_cpu());
