@@ -108,6 +108,7 @@ void FrameRunner::record_run_time(const Run& run) {
   if (run.frame.header.kind == FrameKind::kUpdate) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
   } else if (run.frame.header.kind == FrameKind::kKeyed) {
+    keyed_fusion_.record_busy_workers(runs_.size() - 1, dispatcher_.get_worker_count());
     keyed_fusion_.record_result(run.frame, result, run.has_requested_access);
     if (run.has_keyed_fusion()) {
       return;
@@ -297,7 +298,9 @@ void FrameRunner::commit_keyed_fusion(Run& run) {
   if (report.has_omitted_call) {
     platform.reach_fault_point("keyed_fusion.call_omitted");
   }
-  dispatcher_.count_commits(report.call_count);
+  for (uint32_t index = 0; index < report.call_count; ++index) {
+    dispatcher_.count_commits(1);
+  }
   run.followers.insert(run.followers.begin(), &run.frame);
   complete_fused_frames(graph_, link_, run.fusion, run.followers, run.result, run.transaction.has_read_named_item());
   keyed_fusion_.end_task();

@@ -278,8 +278,11 @@ void FrameRunner::submit_task(Run& run, bool may_fuse) {
     run.followers = graph_.get_ready_queue().get_updates().take_followers(
         run.frame, batch_sizer_.get_frame_limit(header.spec.microthread) - 1);
   }
-  if (header.kind == FrameKind::kKeyed && may_fuse) {
-    plan_keyed_fusion(run);
+  if (header.kind == FrameKind::kKeyed) {
+    keyed_fusion_.record_busy_workers(runs_.size(), dispatcher_.get_worker_count());
+    if (may_fuse) {
+      plan_keyed_fusion(run);
+    }
   }
   Task task = make_task(run);
   if (!is_batchable(header) && fusion_.is_fusible(run.frame) && may_fuse) {

@@ -20,6 +20,9 @@ constexpr uint64_t kMaxDepthOffset = 1U << 30U;
 constexpr size_t kMaxInputBytes = size_t{32} << 20U;
 constexpr size_t kMaxInputBytesUnderPressure = size_t{1} << 20U;
 
+/// Of the credit and of the debt.
+constexpr Duration kMaxCredit = std::chrono::milliseconds(8);
+
 FusedFrame make_fused_frame(const Frame& frame, uint64_t leader_depth) {
   const FrameHeader& header = frame.header;
   FusedFrame fused{header.anchor, header.key, static_cast<uint32_t>(frame.depth - std::min(frame.depth, leader_depth)),
@@ -66,6 +69,19 @@ class ReadOffers {
 };
 
 }  // namespace
+
+void KeyedFusionPlanner::record_busy_workers(size_t busy_count, uint32_t worker_count) {
+  const TimePoint now = platform_.loop.get_time();
+  credit_ = std::max(credit_ - (now - std::exchange(credit_time_, now)) * idle_worker_count_, -kMaxCredit);
+  // Without other anchors, no frame could run in an idle worker.
+  const size_t usable_count = std::min<size_t>(worker_count, graph_.get_anchors().get_live_count());
+  idle_worker_count_ = static_cast<int64_t>(usable_count - std::min(busy_count, usable_count));
+}
+
+Duration KeyedFusionPlanner::get_max_task_time() const {
+  const Duration max_time = platform_.limits->max_keyed_fusion_time;
+  return credit_ >= Duration() ? max_time : max_time / parameters::idle_fusion_time_divisor;
+}
 
 bool KeyedFusionPlanner::is_fusible(const Frame& frame) const {
   const FrameHeader& header = frame.header;
@@ -120,7 +136,7 @@ std::vector<Frame*> KeyedFusionPlanner::select_siblings(const Frame& leader, uin
   for (; count < max_count; ++count) {
     run_time += estimate_call_time(*frames[count]);
     byte_count += count_bytes(*frames[count]);
-    if (run_time > platform_.limits->max_keyed_fusion_time || byte_count > max_bytes) {
+    if (run_time > get_max_task_time() || byte_count > max_bytes) {
       break;
     }
   }
@@ -144,7 +160,7 @@ void KeyedFusionPlanner::add_waiting_frames(const Frame& leader, const ItemId& a
 
 std::optional<KeyedFusionPlanner::Plan> KeyedFusionPlanner::plan_task(const Frame& leader, uint32_t worker_count,
                                                                       Transaction& transaction) {
-  const Duration max_time = platform_.limits->max_keyed_fusion_time;
+  const Duration max_time = get_max_task_time();
   if (!is_fusible(leader) || worker_count == 0 || 2 * estimate_call_time(leader) >= max_time) {
     return std::nullopt;
   }
@@ -183,6 +199,8 @@ void KeyedFusionPlanner::record_result(const Frame& frame, const TaskResult& res
     return;
   }
   Microthread& microthread = microthreads_[header.spec.microthread];
+  credit_ =
+      std::min(credit_ + parameters::fusion_gain_per_call * static_cast<int64_t>(result.get_call_count()), kMaxCredit);
   const Duration call_time(result.run_time_ns / result.get_call_count());
   microthread.call_time = microthread.call_time == Duration() ? call_time : (7 * microthread.call_time + call_time) / 8;
   if (result.has_keyed_fusion() ? result.fusion.has_omitted_call

@@ -8,6 +8,9 @@
 // While a site's only worker has such a task, frames that become ready are not queued one by one, but wait for its end.
 // Several workers would idle for that (journal/keyed-fusion.md).
 //
+// A task delays the tokens of its first calls, so workers may idle that separate tasks would keep busy. Each call earns
+// a credit, the time that fusion saves, and idle workers spend it. Without credit, tasks are limited to a short time.
+//
 // A microthread qualifies after a series of separate tasks whose effects a fused task permits. A task with other
 // effects, or a fused task that fails, starts a series of twice the length, so the cause of a failure soon runs alone.
 // Successful calls shorten the series again.
@@ -36,6 +39,8 @@ class KeyedFusionPlanner {
   /// Returns whether the ready frames should wait for the end of a fused task.
   bool is_saturated(uint32_t worker_count) const { return worker_count == 1 && task_count_ > 0 && !has_left_frames_; }
 
+  /// Notes that the attempt's frames now occupy `busy_count` workers.
+  void record_busy_workers(size_t busy_count, uint32_t worker_count);
   /// `frame` is keyed.
   void record_result(const Frame& frame, const TaskResult& result, bool has_requested_access);
   void record_failure(uint32_t microthread);
@@ -51,6 +56,7 @@ class KeyedFusionPlanner {
     bool is_chain = false;          ///< Its last separate task has filled all slots of a frame on its own anchor.
   };
 
+  Duration get_max_task_time() const;
   bool is_fusible(const Frame& frame) const;
   Duration estimate_call_time(const Frame& frame) const;
   /// Returns the queued frames that should run with `leader`.
@@ -61,7 +67,10 @@ class KeyedFusionPlanner {
   FrameGraph& graph_;
   std::array<Microthread, 64> microthreads_;
   uint32_t task_count_ = 0;
-  bool has_left_frames_ = false;  ///< Whether the last plan has left keyed frames of its collection in the queue.
+  Duration credit_{};
+  TimePoint credit_time_;
+  int64_t idle_worker_count_ = 0;  ///< Since `credit_time_`.
+  bool has_left_frames_ = false;   ///< Whether the last plan has left keyed frames of its collection in the queue.
 };
 
 }  // namespace neap

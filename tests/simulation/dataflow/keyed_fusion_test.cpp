@@ -1,4 +1,5 @@
 #include "dataflow_fixture.h"
+#include "site/cluster_status.h"
 
 namespace neap {
 namespace {
@@ -9,11 +10,27 @@ using testing::HasSubstr;
 constexpr InProcessExecutorOptions kShortTasks{.min_task_duration = 100us, .max_task_duration = 300us};
 
 /// Returns the output of fused_ring with a separate task for each frame.
-std::string run_separately(const std::vector<std::string>& arguments) {
+std::string run_separately(const std::vector<std::string>& arguments, uint64_t* task_count = nullptr) {
   DataflowFixture fixture({.site_count = 2, .host = {.limits = {.max_keyed_fusion_time = {}}}});
-  std::string output = fixture.wait_for_output(fixture.submit_module("fused_ring", arguments));
+  const ProgramUid program = fixture.submit_module("fused_ring", arguments);
+  std::string output = fixture.wait_for_output(program);
+  if (task_count != nullptr) {
+    *task_count = get_program(fixture.client, program).task_count;
+  }
   EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("keyed_fusion.committed"), 0);
   return output;
+}
+
+/// Returns the number of frames that have needed no task of their own, on the running sites.
+uint64_t count_saved_tasks(SimulatedCluster& cluster) {
+  uint64_t count = 0;
+  for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+    if (cluster.is_running(index)) {
+      const auto counters = name_counters(cluster.get_site(index).get_report());
+      count += counters.at("keyed_fusion_call_count") - counters.at("keyed_fusion_count");
+    }
+  }
+  return count;
 }
 
 class KeyedFusionFeatures : public testing::TestWithParam<std::string> {};
@@ -21,7 +38,8 @@ class KeyedFusionFeatures : public testing::TestWithParam<std::string> {};
 TEST_P(KeyedFusionFeatures, KeepTheOutputAndTheFrameCountWhenASiteIsKilled) {
   // The tiles are large enough to be logged, so the backup repeats fused tasks.
   const std::vector<std::string> arguments{"36", "2100", "200", "150", GetParam()};
-  const std::string expected_output = run_separately(arguments);
+  uint64_t expected_task_count = 0;
+  const std::string expected_output = run_separately(arguments, &expected_task_count);
   ASSERT_THAT(expected_output, testing::Not(HasSubstr("error")));
   uint64_t replay_count = 0;
   for (size_t victim = 0; victim < 3; ++victim) {
@@ -33,9 +51,8 @@ TEST_P(KeyedFusionFeatures, KeepTheOutputAndTheFrameCountWhenASiteIsKilled) {
     simulator.run_for(150ms);
     fixture.cluster.kill_site(victim);
     EXPECT_EQ(fixture.wait_for_output(program), expected_output);
-    const ProgramInfo info = get_program(fixture.client, program);
-    EXPECT_GT(info.task_count, 36 * 151);
-    EXPECT_LT(simulator.get_fault_point_count("frame.committed"), info.task_count * 2 / 3);
+    EXPECT_EQ(get_program(fixture.client, program).task_count, expected_task_count);
+    EXPECT_GT(count_saved_tasks(fixture.cluster), 36 * 150 / 3);
     replay_count += simulator.get_fault_point_count("lineage.task_replayed");
   }
   EXPECT_GT(replay_count, 0);
@@ -49,7 +66,7 @@ TEST(KeyedFusion, RunsManyStepsOfAChainInOneTask) {
   const ProgramUid program = fixture.submit_module("fused_ring", arguments);
   EXPECT_EQ(fixture.wait_for_output(program), run_separately(arguments));
   EXPECT_EQ(get_program(fixture.client, program).task_count, 5004);
-  EXPECT_LT(fixture.cluster.get_simulator().get_fault_point_count("frame.committed"), 150);
+  EXPECT_GT(count_saved_tasks(fixture.cluster), 4850);
 }
 
 TEST(KeyedFusion, EndsATaskBeforeACallThatCannotBeFused) {
@@ -82,7 +99,7 @@ TEST(KeyedFusion, SharesTheFramesAmongASitesWorkers) {
     Simulator& simulator = fixture.cluster.get_simulator();
     const TimePoint start_time = simulator.get_time();
     fixture.wait_for_output(fixture.submit_module("fused_ring", {"32", "8", "1", "300"}));
-    EXPECT_LT(simulator.get_fault_point_count("frame.committed"), 32 * 300 / 3);
+    EXPECT_GT(count_saved_tasks(fixture.cluster), 32 * 300 / 2);
     return simulator.get_time() - start_time;
   };
   EXPECT_GT(measure_run_time(1), 3.5 * measure_run_time(4));
