@@ -5,6 +5,7 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "replication/loan_table.h"
+#include "replication/preview_buffer.h"
 #include "replication/record_key.h"
 
 namespace neap::replication {
@@ -17,6 +18,7 @@ constexpr std::string_view kErasedCountPrefix = "\xffs";
 static_assert(kPacketPrefix.starts_with(kReservedKeyByte) && kErasedCountPrefix.starts_with(kReservedKeyByte));
 /// A channel that holds more is limited by its link or its receiver, and not by the time of a save.
 constexpr size_t kMaxPreviewedChannelBytes = kWindowBytes / 2;
+constexpr size_t kMaxRepeatedPreviewBytes = size_t{64} << 10U;
 /// ChannelCounts::reset_view_number, unless it is 0.
 constexpr std::string_view kResetViewKey = "\xffv";
 
@@ -231,6 +233,23 @@ void Outbox::collect_changes(std::vector<Mutation>& mutations) {
   }
 }
 
+bool Outbox::can_send_preview(const Channel& channel, const Message& contents) const {
+  return channel.destination.site != kNoSite && channel.paused_packets.empty() &&
+         channel.unreleased_bytes + channel.window.get_queued_bytes() < kMaxPreviewedChannelBytes &&
+         context_.get_messenger().has_send_capacity(channel.destination.site, Priority::kBulk) && contents.is_intact();
+}
+
+void Outbox::send_previews(ShardId receiver, const std::vector<Message>& messages) {
+  const auto entry = channels_.find(receiver);
+  const Message contents = encode(PacketContents{messages});
+  // These bytes cross the link again with their packet.
+  if (entry != channels_.end() && contents.get_byte_count() <= kMaxRepeatedPreviewBytes &&
+      can_send_preview(entry->second, contents)) {
+    context_.send_payload(entry->second.destination.site, receiver, Priority::kBulk,
+                          PacketPreview{context_.get_id(), kNoPreviewId, contents});
+  }
+}
+
 void Outbox::send_previews(std::span<const Packet> packets) {
   for (const Packet& packet : packets) {
     const auto entry = channels_.find(packet.receiver);
@@ -238,10 +257,7 @@ void Outbox::send_previews(std::span<const Packet> packets) {
       continue;
     }
     Channel& channel = entry->second;
-    if (channel.destination.site != kNoSite && channel.paused_packets.empty() &&
-        channel.unreleased_bytes + channel.window.get_queued_bytes() < kMaxPreviewedChannelBytes &&
-        context_.get_messenger().has_send_capacity(channel.destination.site, Priority::kBulk) &&
-        packet.contents.is_intact()) {
+    if (can_send_preview(channel, packet.contents)) {
       const uint64_t id = channel.previews.emplace_back(packet.index, next_preview_id_++).second;
       context_.send_payload(channel.destination.site, packet.receiver, Priority::kBulk,
                             PacketPreview{context_.get_id(), id, packet.contents});

@@ -57,6 +57,8 @@ class Outbox {
   void collect_changes(std::vector<Mutation>& mutations);
   /// Sends previews of those of `packets` that would be sent at once on their release; see preview_buffer.h.
   void send_previews(std::span<const Packet> packets);
+  /// See Shard::send_previews().
+  void send_previews(ShardId receiver, const std::vector<Message>& messages);
   void release_packets(std::vector<Packet> packets);
   /// Sends the released packets whose messages can be restored by now.
   void resume_channels();
@@ -94,6 +96,7 @@ class Outbox {
   };
 
   Channel& open_channel(ShardId receiver, uint64_t first_index);
+  bool can_send_preview(const Channel& channel, const Message& contents) const;
   Packet write_packet(ShardId receiver, Channel& channel, PacketContents contents);
   /// Returns whether `packet` is now free of stubs.
   bool restore_messages(Packet& packet);

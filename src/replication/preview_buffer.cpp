@@ -12,7 +12,9 @@ void PreviewBuffer::add_packet(ShardId sender, uint64_t id, Message packet) {
 }
 
 void PreviewBuffer::add_preview(const PacketPreview& preview, StateMachine& state_machine) {
-  add_packet(preview.sender, preview.id, preview.packet);
+  if (preview.id != kNoPreviewId) {
+    add_packet(preview.sender, preview.id, preview.packet);
+  }
   for (const Message& message : decode<PacketContents>(preview.packet).messages) {
     state_machine.handle_preview(message);
   }

@@ -14,6 +14,9 @@
 
 namespace neap::replication {
 
+/// In a PacketPreview of Shard::send_previews(), which no segment will name.
+inline constexpr uint64_t kNoPreviewId = 0;
+
 /// The previews that a primary has received.
 class PreviewBuffer {
  public:

@@ -31,6 +31,9 @@ class Primary final : public Shard, public BodyHandover {
   void mark_changed() override;
   bool is_channel_full(ShardId receiver) const override { return outbox_.is_channel_full(receiver); }
   void send_message(ShardId receiver, Message message) override;
+  void send_previews(ShardId receiver, const std::vector<Message>& messages) override {
+    outbox_.send_previews(receiver, messages);
+  }
   void call_when_acknowledged(ShardId receiver, Callback on_acknowledged) override;
   void push_body(ShardId receiver, const Buffer& body, Callback on_ended) override {
     outbox_.push_body(receiver, body, std::move(on_ended));

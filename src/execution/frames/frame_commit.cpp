@@ -31,7 +31,7 @@ void FrameRunner::set_request_site(TaskId task, SiteId site) {
 
 void FrameRunner::handle_task_result(TaskResult result) {
   if (Speculator::Speculation* speculation = speculator_.find_speculation(result.id)) {
-    speculation->result = std::move(result);
+    speculator_.record_result(*speculation, std::move(result));
     return;
   }
   Run& run = runs_.at(result.id);

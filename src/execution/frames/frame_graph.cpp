@@ -107,12 +107,65 @@ void FrameGraph::handle_preview(const AttemptMessage& message) {
   }
   auto payload = decode<AnchorPayload>(*encoded);
   if (auto* token = std::get_if<KeyedSlotToken>(&payload)) {
-    const FrameId id = make_keyed_frame_id(addressed->item, token->spec.microthread, token->key);
-    previews_.add_token(id, token->slot_index, std::move(token->slot.value), platform_.loop.get_time());
-    if (const Frame* frame = frames_.find_frame(id); frame != nullptr && previews_.queue_if_complete(*frame)) {
-      on_ready_();
+    add_preview(addressed->item, std::move(*token));
+  }
+}
+
+bool FrameGraph::add_preview(const ItemId& anchor, KeyedSlotToken token) {
+  const FrameId id = make_keyed_frame_id(anchor, token.spec.microthread, token.key);
+  const Frame* frame = frames_.find_frame(id);
+  const uint32_t empty_slot_count = frame != nullptr ? frame->empty_slot_count : token.spec.slot_count;
+  // A token can have two previews, and the saved token can overtake one that has not used its channel.
+  const bool is_late = frame != nullptr
+                           ? token.slot_index >= frame->slots.size() || frame->slots[token.slot_index].depth > 0
+                           : anchors_.has_fired(anchor, token.spec.microthread, token.key);
+  if (is_late ||
+      !previews_.add_token({id, std::move(token.spec), 0, FrameKind::kKeyed, anchor, token.key}, empty_slot_count,
+                           token.slot_index, std::move(token.slot.value), platform_.loop.get_time())) {
+    return false;
+  }
+  on_ready_();
+  return true;
+}
+
+void FrameGraph::preview_tokens(const ItemId& anchor, std::span<const KeyedToken> tokens) {
+  if (ready_frame_count_ > 0) {
+    return;
+  }
+  bool has_local_receiver = false;
+  bool is_awaited = false;
+  for (const KeyedToken& token : tokens) {
+    if (items_.is_owned(token.anchor)) {
+      has_local_receiver = has_local_receiver || token.anchor != anchor;
+      is_awaited = add_preview(token.anchor, {token.key, token.spec, token.slot_index, {1, token.value}}) || is_awaited;
     }
   }
+  // If the receivers here lack other tokens too, so do those of other shards.
+  if (has_local_receiver && !is_awaited) {
+    return;
+  }
+  std::map<ShardId, std::vector<Message>> messages;
+  for (const KeyedToken& token : tokens) {
+    if (token.anchor.directory_shard > kCatalogShardCount && !items_.is_owned(token.anchor)) {
+      const AnchorPayload payload = KeyedSlotToken{token.key, token.spec, token.slot_index, {1, token.value}};
+      const OwnerMessage message{
+          .item = token.anchor, .origin = link_.get_shard().get_id(), .content = encode(payload)};
+      messages[items_.get_probable_owner(token.anchor)].push_back(
+          encode_shard_message(AttemptEnvelope{link_.get_id(), std::nullopt, ItemMessage(message)}));
+    }
+  }
+  for (const auto& [receiver, previews] : messages) {
+    link_.get_shard().send_previews(receiver, previews);
+    platform_.reach_fault_point("speculation.tokens_previewed");
+  }
+}
+
+const FrameHeader* FrameGraph::find_previewed_header(const FrameId& id) {
+  const FrameHeader* header = previews_.find_header(id);
+  return header != nullptr && items_.is_owned(header->anchor) &&
+                 !anchors_.has_fired(header->anchor, header->spec.microthread, header->key)
+             ? header
+             : nullptr;
 }
 
 void FrameGraph::handle_item_message(ShardId sender, ItemMessage message) {
@@ -451,7 +504,7 @@ void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
   }
   if (header.kind == FrameKind::kKeyed) {
     previews_.remove_token(frame, slot_index);
-    if (previews_.queue_if_complete(frame)) {
+    if (previews_.queue_if_complete(header.id, frame.empty_slot_count)) {
       on_ready_();
     }
   }

@@ -42,6 +42,10 @@ class FrameGraph : private ItemSpaceHost {
   void handle_message(ShardId sender, AttemptMessage message);
   /// Notes a message that its sender has not saved yet; see speculator.h.
   void handle_preview(const AttemptMessage& message);
+  /// Previews the tokens of a speculative task on `anchor`, if nothing else of the attempt can run here without them.
+  void preview_tokens(const ItemId& anchor, std::span<const KeyedToken> tokens);
+  /// Returns the header of a keyed frame that only previews have reached, or null.
+  const FrameHeader* find_previewed_header(const FrameId& id);
   /// Replaces `frame`, which has run, by the frames and tokens of its result.
   void complete_frame(Frame& frame, TaskResult& result);
   // The parts of complete_frame() for a task that fuses keyed frames; see keyed_fusion_commit.h.
@@ -95,7 +99,8 @@ class FrameGraph : private ItemSpaceHost {
   Duration compute_token_delay(Duration frame_time, uint32_t worker_count) const;
   /// See TokenBatcher::are_tokens_urgent().
   bool has_urgent_tokens(Duration frame_time, uint32_t worker_count, Duration save_time) const {
-    return token_batcher_.are_tokens_urgent(ready_frame_count_, frame_time, worker_count, save_time);
+    return token_batcher_.are_tokens_urgent(ready_frame_count_, anchors_.get_live_count(), frame_time, worker_count,
+                                            save_time);
   }
   TimePoint get_last_ready_time() const { return last_ready_time_; }
   /// Returns when a frame was last placed here for its items.
@@ -146,6 +151,8 @@ class FrameGraph : private ItemSpaceHost {
   Frame* insert_frame(FrameHeader header);
   void send_to_anchor(const ItemId& anchor, AnchorPayload payload);
   void accept_payload(const ItemId& anchor, AnchorPayload payload);
+  /// Returns whether the frame has become fit for speculation.
+  bool add_preview(const ItemId& anchor, KeyedSlotToken token);
   void add_frame(FrameHeader header, std::vector<SlotValue> slots);
   void accept_token(SlotToken token);
   void accept_keyed_token(const ItemId& anchor, KeyedSlotToken token);

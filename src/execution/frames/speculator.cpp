@@ -7,6 +7,7 @@ namespace neap {
 namespace {
 
 constexpr uint32_t kMaxBackoffCount = 255;
+constexpr size_t kMaxShortTaskCountPerWorker = 32;
 
 bool has_same_inputs(const Task& left, const Task& right) {
   const auto is_same_value = [](const Buffer& first, const Buffer& second) {
@@ -32,12 +33,35 @@ Task make_frame_task(TaskId id, const FrameHeader& header, AttemptLink& link) {
   return task;
 }
 
+size_t Speculator::get_max_count() const {
+  // The saved tokens of a broadcast follow their previews after two saves.
+  const auto count = static_cast<size_t>(2 * link_.get_shard().get_save_time() / (mean_run_time_ + Duration(1)));
+  return std::max(std::min(count, kMaxShortTaskCountPerWorker), parameters::max_speculation_count_per_worker) *
+         dispatcher_.get_worker_count();
+}
+
+void Speculator::record_result(Speculation& speculation, TaskResult result) {
+  if (!result.writes.empty()) {
+    const Duration run_time(result.run_time_ns);
+    mean_run_time_ = std::min((3 * mean_run_time_ + run_time) / 4, 4 * run_time);
+  } else if (result.error.empty()) {
+    graph_.preview_tokens(speculation.anchor, result.keyed_tokens);
+  }
+  speculation.result = std::move(result);
+}
+
 std::optional<Task> Speculator::start_speculation() {
   TokenPreviews& previews = graph_.get_previews();
   while (previews.has_queued_frame()) {
-    const Frame* frame = graph_.find_frame(previews.pop_frame());
-    if (frame == nullptr ||
-        speculations_.size() >= parameters::max_speculation_count_per_worker * dispatcher_.get_worker_count()) {
+    const FrameId id = previews.pop_frame();
+    const Frame* frame = graph_.find_frame(id);
+    Frame empty_frame;
+    if (const FrameHeader* header = frame == nullptr ? graph_.find_previewed_header(id) : nullptr) {
+      const FrameSpec& spec = header->spec;
+      frame = &(
+          empty_frame = {*header, std::vector<SlotValue>(spec.slot_count), 0, spec.slot_count, spec.arguments.size()});
+    }
+    if (frame == nullptr || speculations_.size() >= get_max_count()) {
       continue;
     }
     std::optional<std::vector<Buffer>> slots = previews.predict_slots(*frame);
@@ -49,7 +73,7 @@ std::optional<Task> Speculator::start_speculation() {
     Task task = make_frame_task(dispatcher_.allocate_task_id(), frame->header, link_);
     task.slots = *std::move(slots);
     task.items = *std::move(items);
-    speculations_.emplace(task.id, Speculation{task});
+    speculations_.emplace(task.id, Speculation{task, frame->header.anchor});
     link_.get_platform().trace.add_count("speculative_task_count");
     return task;
   }
@@ -65,7 +89,8 @@ std::optional<std::pair<Frame*, TaskId>> Speculator::take_ready_frame() {
   for (auto next = speculations_.begin(); next != speculations_.end();) {
     const TaskId id = next->first;
     Frame* frame = graph_.find_frame(next->second.task.frame);
-    if (frame != nullptr && frame->empty_slot_count > 0) {
+    if (frame != nullptr ? frame->empty_slot_count > 0
+                         : graph_.find_previewed_header(next->second.task.frame) != nullptr) {
       ++next;
     } else if (frame != nullptr && graph_.get_ready_queue().take_keyed_frame(*frame)) {
       return std::pair(frame, id);

@@ -6,6 +6,9 @@
 //   3. When the saved tokens have filled the frame, a run acquires its items as usual. If all inputs equal those of the
 //      speculative task, the run takes that task over. Otherwise the task is discarded.
 //
+// A task that writes no item, such as a node of a reduction, passes the speculation on: its own tokens become previews
+// at once. A value then climbs and descends a tree in one transfer for each level, while the saves follow behind.
+//
 // Tasks are deterministic, so speculation changes only when a result is available. It has no replicated state.
 #pragma once
 
@@ -23,6 +26,7 @@ class Speculator {
  public:
   struct Speculation {
     Task task;
+    ItemId anchor;
     std::optional<TaskResult> result = {};
     SiteId remote_site = kNoSite;  ///< Set if the result is from another site.
   };
@@ -32,6 +36,7 @@ class Speculator {
 
   /// Returns a task that the caller must submit, or nullopt if no frame is fit for speculation.
   std::optional<Task> start_speculation();
+  void record_result(Speculation& speculation, TaskResult result);
   /// Returns null unless `task` is speculative.
   Speculation* find_speculation(TaskId task);
   const Task& get_task(TaskId task) const { return speculations_.at(task).task; }
@@ -45,6 +50,8 @@ class Speculator {
   void discard_all();
 
  private:
+  size_t get_max_count() const;
+
   TaskDispatcher& dispatcher_;
   AttemptLink& link_;
   FrameGraph& graph_;
@@ -53,6 +60,7 @@ class Speculator {
   /// Of frames that are not tried. It doubles with each discarded task, and halves with each confirmed one.
   uint32_t backoff_count_ = 0;
   uint32_t skipped_count_ = 0;
+  Duration mean_run_time_ = std::chrono::seconds(1);  ///< Of the recent speculative tasks that have written items.
 };
 
 /// Returns the task of `header` without its slots and items.

@@ -51,9 +51,11 @@ class TokenBatcher {
   }
 
   /// Returns whether workers that have a backlog like this one would wait for the tokens to be saved, for long enough
-  /// to pay for the further messages of previews.
-  bool are_tokens_urgent(int64_t ready_count, Duration frame_time, uint32_t worker_count, Duration save_time) const {
-    return token_count_ > 0 && std::min(frame_time, save_time) >= parameters::min_preview_gain &&
+  /// to pay for the further messages of previews. They could meanwhile run a step on `anchor_count` anchors.
+  bool are_tokens_urgent(int64_t ready_count, size_t anchor_count, Duration frame_time, uint32_t worker_count,
+                         Duration save_time) const {
+    const Duration step_time = frame_time * std::max<int64_t>(static_cast<int64_t>(anchor_count / worker_count), 1);
+    return token_count_ > 0 && std::min(step_time, save_time) >= parameters::min_preview_gain &&
            frame_time / worker_count * (ready_count - worker_count) < save_time;
   }
 

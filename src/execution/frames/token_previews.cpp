@@ -8,15 +8,18 @@ constexpr Duration kLifetime = std::chrono::seconds(1);
 
 }  // namespace
 
-void TokenPreviews::add_token(const FrameId& frame, uint32_t slot_index, Buffer value, TimePoint now) {
+bool TokenPreviews::add_token(FrameHeader header, uint32_t empty_slot_count, uint32_t slot_index, Buffer value,
+                              TimePoint now) {
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kLifetime;
     absl::erase_if(entries_, [now](const auto& entry) { return now - entry.second.last_time > kLifetime; });
     std::erase_if(queued_frames_, [this](const FrameId& id) { return !entries_.contains(id); });
   }
-  Entry& entry = entries_[frame];
+  Entry& entry = entries_[header.id];
+  entry.header = std::move(header);
   entry.values[slot_index] = std::move(value);
   entry.last_time = now;
+  return queue_if_complete(entry.header.id, empty_slot_count);
 }
 
 void TokenPreviews::remove_token(const Frame& frame, uint32_t slot_index) {
@@ -28,14 +31,19 @@ void TokenPreviews::remove_token(const Frame& frame, uint32_t slot_index) {
   }
 }
 
-bool TokenPreviews::queue_if_complete(const Frame& frame) {
-  const auto entry = entries_.find(frame.header.id);
-  if (entry == entries_.end() || entry->second.values.size() < frame.empty_slot_count ||
+bool TokenPreviews::queue_if_complete(const FrameId& frame, uint32_t empty_slot_count) {
+  const auto entry = entries_.find(frame);
+  if (entry == entries_.end() || entry->second.values.size() < empty_slot_count ||
       std::exchange(entry->second.was_queued, true)) {
     return false;
   }
-  queued_frames_.push_back(frame.header.id);
+  queued_frames_.push_back(frame);
   return true;
+}
+
+const FrameHeader* TokenPreviews::find_header(const FrameId& frame) const {
+  const auto entry = entries_.find(frame);
+  return entry == entries_.end() ? nullptr : &entry->second.header;
 }
 
 FrameId TokenPreviews::pop_frame() {

@@ -12,11 +12,15 @@ namespace neap {
 /// soft state.
 class TokenPreviews {
  public:
-  void add_token(const FrameId& frame, uint32_t slot_index, Buffer value, TimePoint now);
+  /// Queues the frame of `header` if there is now a preview for each of its `empty_slot_count` empty slots, and returns
+  /// whether it did.
+  bool add_token(FrameHeader header, uint32_t empty_slot_count, uint32_t slot_index, Buffer value, TimePoint now);
   /// Drops the preview for a slot that has just been filled.
   void remove_token(const Frame& frame, uint32_t slot_index);
-  /// Queues `frame` if there is now a preview for each of its empty slots, and returns whether it did.
-  bool queue_if_complete(const Frame& frame);
+  /// As in add_token().
+  bool queue_if_complete(const FrameId& frame, uint32_t empty_slot_count);
+  /// Returns the header that the previews for `frame` have, or null if there is none.
+  const FrameHeader* find_header(const FrameId& frame) const;
 
   bool has_queued_frame() const { return !queued_frames_.empty(); }
   FrameId pop_frame();
@@ -25,6 +29,7 @@ class TokenPreviews {
 
  private:
   struct Entry {
+    FrameHeader header;
     absl::flat_hash_map<uint32_t, Buffer> values;  ///< By slot index.
     TimePoint last_time;
     bool was_queued = false;

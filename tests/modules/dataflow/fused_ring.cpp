@@ -5,6 +5,7 @@
 //   b  Each step waits for the minimum over all tiles.      c  Each tile feeds only itself.
 //   o  Each call emits output.                              s  Some calls spawn a frame.
 //   w  A call rewrites its tile instead of changing it.     a  Each call accumulates.
+//   g  With b, the minimum passes through a node for each group of tiles, in both directions.
 // Errors: t throws, r races with the tile's next step, d sends a token twice.
 #include <neap/neap.h>
 
@@ -18,6 +19,7 @@ using Cells = std::vector<int64_t>;
 using random_plan::hash_values;
 
 constexpr size_t kSumCount = 4;
+constexpr uint32_t kGroupSize = 16;
 
 struct Ring {
   neap::Collection<int64_t> tiles;
@@ -95,12 +97,40 @@ auto get_tile_slots(neap::Context& context, const Ring& ring, uint32_t tile, uin
                                                        ring.table);
 }
 
+uint32_t count_groups(const Ring& ring) { return (ring.tile_count + kGroupSize - 1) / kGroupSize; }
+uint32_t get_group_end(const Ring& ring, uint32_t group) { return std::min((group + 1) * kGroupSize, ring.tile_count); }
+
+template <class Access>
+void broadcast_to_group(neap::Context& context, const Ring& ring, uint32_t group, uint32_t step, uint64_t minimum) {
+  for (uint32_t tile = group * kGroupSize; tile < get_group_end(ring, group); ++tile) {
+    context.send(std::get<2>(get_tile_slots<Access>(context, ring, tile, step)), minimum);
+  }
+}
+
 template <class Access>
 void broadcast_minimum(neap::Context& context, const Ring& ring, uint32_t step, neap::Tokens<uint64_t> hashes) {
   const uint64_t minimum = std::ranges::min(hashes);
-  for (uint32_t tile = 0; tile < ring.tile_count; ++tile) {
-    context.send(std::get<2>(get_tile_slots<Access>(context, ring, tile, step)), minimum);
+  for (uint32_t group = 0; group < count_groups(ring); ++group) {
+    if (ring.has_feature('g')) {
+      context.send(
+          context.get_keyed_frame<broadcast_to_group<Access>>(ring.tiles[group * kGroupSize], step, ring, group, step),
+          minimum);
+    } else {
+      broadcast_to_group<Access>(context, ring, group, step, minimum);
+    }
   }
+}
+
+template <class Access>
+auto get_root_slots(neap::Context& context, const Ring& ring, uint32_t step) {
+  return context.get_keyed_frame<broadcast_minimum<Access>>(
+      ring.tiles[0], step, ring, step, neap::SlotCount(ring.has_feature('g') ? count_groups(ring) : ring.tile_count));
+}
+
+template <class Access>
+void reduce_group(neap::Context& context, const Ring& ring, uint32_t group, uint32_t step,
+                  neap::Tokens<uint64_t> hashes) {
+  context.send(get_root_slots<Access>(context, ring, step)[group], std::ranges::min(hashes));
 }
 
 template <class Access>
@@ -112,10 +142,14 @@ void send_halos(neap::Context& context, const Ring& ring, uint32_t tile, uint32_
   };
   context.send(std::get<0>(get_slots(tile + distance)), halo);
   context.send(std::get<1>(get_slots(tile + ring.tile_count - distance)), halo);
-  if (ring.has_feature('b')) {
-    context.send(context.get_keyed_frame<broadcast_minimum<Access>>(ring.tiles[ring.tile_count], step, ring, step,
-                                                                    neap::SlotCount(ring.tile_count))[tile],
-                 hash);
+  if (ring.has_feature('b') && ring.has_feature('g')) {
+    const uint32_t group = tile / kGroupSize;
+    const auto slots =
+        context.get_keyed_frame<reduce_group<Access>>(ring.tiles[group * kGroupSize], step, ring, group, step,
+                                                      neap::SlotCount(get_group_end(ring, group) - group * kGroupSize));
+    context.send(slots[tile % kGroupSize], hash);
+  } else if (ring.has_feature('b')) {
+    context.send(get_root_slots<Access>(context, ring, step)[tile], hash);
   } else {
     context.send(std::get<2>(get_slots(tile)), hash);
   }

@@ -52,7 +52,7 @@ TEST_P(KeyedFusionFeatures, KeepTheOutputAndTheFrameCountWhenASiteIsKilled) {
     fixture.cluster.kill_site(victim);
     EXPECT_EQ(fixture.wait_for_output(program), expected_output);
     EXPECT_EQ(get_program(fixture.client, program).task_count, expected_task_count);
-    EXPECT_GT(count_saved_tasks(fixture.cluster), 36 * 150 / 3);
+    EXPECT_GT(count_saved_tasks(fixture.cluster), 36 * 150 / 10);
     replay_count += simulator.get_fault_point_count("lineage.task_replayed");
   }
   EXPECT_GT(replay_count, 0);

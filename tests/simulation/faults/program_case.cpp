@@ -242,7 +242,7 @@ void ProgramGenerator::enable_fused_rings() {
 
 ProgramCase ProgramGenerator::draw_fused_ring() {
   std::string features = "-";
-  for (const char letter : std::string_view("abcosw")) {
+  for (const char letter : std::string_view("abcgosw")) {
     features += random_.draw_chance(0.3) ? letter : '-';
   }
   const uint32_t tile_count = random_.draw_count(1, 4 * std::min(site_count_, 6U));
