@@ -29,11 +29,11 @@ NEAP_PARAMETER(size_t, max_fetch_count_per_worker, 512, 2, 2048);
 /// Bounds the memory of results whose frames wait for a failover.
 NEAP_PARAMETER(size_t, max_speculation_count_per_worker, 3, 1, 12);
 /// Interior frames get a fused task of their own from this run time on, which is about what a task costs the site.
-NEAP_PARAMETER(Duration, min_interior_task_time, 400us, 1us, 100ms);
+NEAP_PARAMETER(Duration, min_interior_task_time, 1ms, 1us, 100ms);
 /// Each of several workers gets this many fused tasks in a step of a stencil, so that it has one while another commits.
 NEAP_PARAMETER(size_t, fused_task_count_per_step, 3, 1, 12);
 /// The CPU time that a keyed frame saves by being fused. Workers that idle for longer make the fused tasks short.
-NEAP_PARAMETER(Duration, fusion_gain_per_call, 100us, 1us, 100ms);
+NEAP_PARAMETER(Duration, fusion_gain_per_call, 200us, 1us, 100ms);
 /// Divides SiteLimits::max_keyed_fusion_time for those short tasks, which then delay tokens by less than a save does.
 NEAP_PARAMETER(int, idle_fusion_time_divisor, 16, 1, 64);
 /// Long enough to hide the round trip to the worker. The results of a batch wait for its end.

@@ -108,7 +108,6 @@ void FrameRunner::record_run_time(const Run& run) {
   if (run.frame.header.kind == FrameKind::kUpdate) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
   } else if (run.frame.header.kind == FrameKind::kKeyed) {
-    keyed_fusion_.record_busy_workers(runs_.size() - 1, dispatcher_.get_worker_count());
     keyed_fusion_.record_result(run.frame, result, run.has_requested_access);
     if (run.has_keyed_fusion()) {
       return;
@@ -269,6 +268,7 @@ void FrameRunner::commit_run(Run& run) {
   // The frames and tokens of any call in the batch can take the item to another shard.
   record_follower_writes(run);
   const uint64_t old_message_count = link_.get_uncollected_message_count();
+  const bool is_keyed = run.frame.header.kind == FrameKind::kKeyed;
   const size_t token_bytes = run.result.tokens.empty() ? 0 : run.result.tokens.front().value.size();
   if (run.frame.header.kind == FrameKind::kContinuation && !run.is_fused) {
     graph_.report_item_uses(run.frame, list_item_uses(run.declared_items, run.result.writes));
@@ -283,6 +283,9 @@ void FrameRunner::commit_run(Run& run) {
                                link_.get_platform().loop.get_time());
   }
   runs_.erase(runs_.find(run.id));
+  if (is_keyed) {
+    keyed_fusion_.record_busy_workers(runs_.size() + get_backlog_count(), dispatcher_.get_worker_count());
+  }
   on_frame_removed_();
 }
 
@@ -305,6 +308,7 @@ void FrameRunner::commit_keyed_fusion(Run& run) {
   complete_fused_frames(graph_, link_, run.fusion, run.followers, run.result, run.transaction.has_read_named_item());
   keyed_fusion_.end_task();
   runs_.erase(runs_.find(run.id));
+  keyed_fusion_.record_busy_workers(runs_.size() + get_backlog_count(), dispatcher_.get_worker_count());
   on_frame_removed_();
 }
 

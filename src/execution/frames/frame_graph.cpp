@@ -307,12 +307,16 @@ void FrameGraph::add_effects(const Sender& sender, TaskResult& result) {
   for (KeyedToken& token : result.keyed_tokens) {
     const ShardId neighbour_shard = token.anchor.low == resident_collection ? link_.get_shard().get_id() : kNoShard;
     const uint64_t message_count = link_.get_uncollected_message_count();
+    const bool is_for_other_microthread = token.spec.microthread != microthread;
     send_to_anchor(
         token.anchor,
         KeyedSlotToken{
             token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}, neighbour_shard});
     if (link_.get_uncollected_message_count() > message_count) {
       token_batcher_.add_token(sender_depth, platform_.loop.get_time());
+      if (is_for_other_microthread) {
+        token_batcher_.mark_reduction();
+      }
     }
   }
   place_homed_frames();

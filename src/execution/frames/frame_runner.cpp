@@ -279,7 +279,7 @@ void FrameRunner::submit_task(Run& run, bool may_fuse) {
         run.frame, batch_sizer_.get_frame_limit(header.spec.microthread) - 1);
   }
   if (header.kind == FrameKind::kKeyed) {
-    keyed_fusion_.record_busy_workers(runs_.size(), dispatcher_.get_worker_count());
+    keyed_fusion_.record_busy_workers(runs_.size() + get_backlog_count(), dispatcher_.get_worker_count());
     if (may_fuse) {
       plan_keyed_fusion(run);
     }

@@ -39,7 +39,7 @@ class KeyedFusionPlanner {
   /// Returns whether the ready frames should wait for the end of a fused task.
   bool is_saturated(uint32_t worker_count) const { return worker_count == 1 && task_count_ > 0 && !has_left_frames_; }
 
-  /// Notes that the attempt's frames now occupy `busy_count` workers.
+  /// Notes that the attempt's frames could now occupy `busy_count` workers.
   void record_busy_workers(size_t busy_count, uint32_t worker_count);
   /// `frame` is keyed.
   void record_result(const Frame& frame, const TaskResult& result, bool has_requested_access);

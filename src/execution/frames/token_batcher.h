@@ -34,7 +34,13 @@ class TokenBatcher {
     min_sender_depth_ = std::min(min_sender_depth_, sender_depth);
   }
 
-  void clear_tokens() { token_count_ = 0; }
+  /// Notes that such a token is for another microthread than its sender's, as those of a reduction are.
+  void mark_reduction() { has_reduction_token_ = true; }
+
+  void clear_tokens() {
+    token_count_ = 0;
+    has_reduction_token_ = false;
+  }
   uint64_t get_token_count() const { return token_count_; }
 
   /// Returns how much longer the tokens should wait, beside `ready_count` ready or running frames of `frame_time` each.
@@ -51,11 +57,12 @@ class TokenBatcher {
   }
 
   /// Returns whether workers that have a backlog like this one would wait for the tokens to be saved, for long enough
-  /// to pay for the further messages of previews. They could meanwhile run a step on `anchor_count` anchors.
+  /// to pay for the further messages of previews. A reduction delays a whole step on `anchor_count` anchors.
   bool are_tokens_urgent(int64_t ready_count, size_t anchor_count, Duration frame_time, uint32_t worker_count,
                          Duration save_time) const {
-    const Duration step_time = frame_time * std::max<int64_t>(static_cast<int64_t>(anchor_count / worker_count), 1);
-    return token_count_ > 0 && std::min(step_time, save_time) >= parameters::min_preview_gain &&
+    const auto delayed_count = static_cast<int64_t>(has_reduction_token_ ? anchor_count / worker_count : 0);
+    return token_count_ > 0 &&
+           std::min(frame_time * std::max<int64_t>(delayed_count, 1), save_time) >= parameters::min_preview_gain &&
            frame_time / worker_count * (ready_count - worker_count) < save_time;
   }
 
@@ -69,6 +76,7 @@ class TokenBatcher {
   /// The ready or running keyed frames that feed other shards, by depth.
   absl::btree_map<uint64_t, int64_t> border_counts_;
   uint64_t token_count_ = 0;
+  bool has_reduction_token_ = false;
   uint64_t min_sender_depth_ = 0;
   TimePoint first_token_time_;
 };
