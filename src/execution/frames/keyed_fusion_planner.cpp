@@ -161,7 +161,9 @@ void KeyedFusionPlanner::add_waiting_frames(const Frame& leader, const ItemId& a
 std::optional<KeyedFusionPlanner::Plan> KeyedFusionPlanner::plan_task(const Frame& leader, uint32_t worker_count,
                                                                       Transaction& transaction) {
   const Duration max_time = get_max_task_time();
-  if (!is_fusible(leader) || worker_count == 0 || 2 * estimate_call_time(leader) >= max_time) {
+  if (!is_fusible(leader) || worker_count == 0 ||
+      estimate_call_time(leader) >=
+          std::min(max_time / 2, platform_.limits->max_keyed_fusion_time / parameters::fused_call_time_divisor)) {
     return std::nullopt;
   }
   const uint32_t microthread = leader.header.spec.microthread;

@@ -75,7 +75,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.max_fused_call_time =
       options.executor.max_task_duration * trade_off_random.draw_value({1, 97, 100, 400}) / 100;
   options.host.limits.max_keyed_fusion_time =
-      options.executor.max_task_duration * RandomSource(options.seed + 3).draw_value({2, 4, 16, 64});
+      options.executor.max_task_duration * RandomSource(options.seed + 3).draw_value({6, 12, 32, 128});
   options.host.handshake_cpu_time = trade_off_random.draw_value<Duration>({0ms, 0ms, 4ms, 40ms});
   options.host.has_private_memory = true;
   options.host.limits.scrub_pause = trade_off_random.draw_value<Duration>({1s, 10s, 1h});
