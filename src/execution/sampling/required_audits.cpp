@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "execution/damage_handler.h"
+#include "membership/working_sites.h"
 #include "memory/record_key.h"
 #include "parameters/repetition.h"
 #include "program/run_role.h"
@@ -16,8 +17,6 @@ using namespace std::chrono_literals;
 constexpr char kKeyByte = 'A';
 constexpr size_t kMaxInputBytes = size_t{160} << 20U;
 static_assert(kMaxInputBytes < kMaxRecordBytes);
-/// Larger inputs would occupy the link just when the attempt spreads.
-constexpr size_t kMaxPromptInputBytes = size_t{8} << 20U;
 constexpr Duration kMinUrgencyAge = 30s;
 /// The loss of a shard that holds nothing but an audit still causes a rollback.
 constexpr Duration kEmptyShardDelay = 5s;
@@ -26,6 +25,7 @@ constexpr int kUrgencyAgeFactor = 100;
 constexpr Duration kIdleSiteSearchTime = 200ms;
 /// The batch of an attempt on which no other shard depends may be deferred for seconds.
 constexpr Duration kMaxBatchWait = 2 * kBatchAgeLimit;
+constexpr Duration kPollInterval = 250ms;
 
 /// Returns a bit for each kind of effect of `result` that carries bytes. The lowest bit stands for the task itself.
 uint32_t compute_effect_bits(const TaskResult& result) {
@@ -46,10 +46,13 @@ bool admits_only_site(const SiteFilter& filter, SiteId site) {
          filter.exceptions.contains(site);
 }
 
+bool has_large_inputs(const RemoteAudit& audit) {
+  return audit.get_task().inputs.get_byte_count() > RemoteAudit::kMaxPromptInputBytes;
+}
+
 /// Returns whether the audit follows the batch with its record, which gives the backup most of its inputs.
 bool awaits_batch(const RemoteAudit& audit) {
-  return !audit.has_small_inputs() && !is_long(Duration(audit.get_task().run_time_ns)) &&
-         audit.get_task().inputs.get_byte_count() <= kMaxPromptInputBytes;
+  return !audit.has_small_inputs() && !is_long(Duration(audit.get_task().run_time_ns)) && !has_large_inputs(audit);
 }
 
 }  // namespace
@@ -71,7 +74,9 @@ RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const Lin
     }
     Audit& audit = insert_audit(id, std::move(record));
     audit.is_collected = true;
-    audit.remote->schedule_wait({});
+    if (!has_large_inputs(*audit.remote)) {
+      audit.remote->schedule_wait({});
+    }
     link_.get_platform().reach_fault_point("audit.restored");
   }
 }
@@ -145,8 +150,9 @@ RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record
   if (remote->has_small_inputs()) {
     remote->request_run();
     remote->schedule_wait(std::max(kMinUrgencyAge, kUrgencyAgeFactor * run_time));
-  } else if (record.task.inputs.get_byte_count() > kMaxPromptInputBytes) {
+  } else if (has_large_inputs(*remote)) {
     remote->schedule_wait(2 * remote->compute_reply_time());
+    poll_timer_.start(kPollInterval, [this] { poll_large_audits(); });
   } else if (is_long(run_time)) {
     remote->request_run();
     remote->schedule_wait(kIdleSiteSearchTime);
@@ -181,9 +187,47 @@ void RequiredAudits::expedite_audits() {
 void RequiredAudits::insert_references(repetition::Start& start) const {
   start.terms->body_key_prefix = lineage_.get_bodies().get_key_prefix();
   for (Buffer& input : start.inputs.rest.attachments) {
-    if (const std::optional<BodyId> id = lineage_.find_unborrowed_body(input);
-        id && lineage_.get_bodies().get_state(*id) == BodyTable::State::kCollected) {
+    if (const std::optional<BodyId> id = find_replicated_body(input)) {
       input = make_body_reference(*id);
+    }
+  }
+}
+
+std::optional<BodyId> RequiredAudits::find_replicated_body(const Buffer& input) const {
+  const std::optional<BodyId> id = lineage_.find_unborrowed_body(input);
+  return id && lineage_.get_bodies().get_state(*id) == BodyTable::State::kCollected ? id : std::nullopt;
+}
+
+SiteId RequiredAudits::select_early_auditor(Audit& audit) const {
+  const SiteId local_site = placer_.get_local_site();
+  const SiteId backup = placer_.find_working_backup(link_.get_shard().get_id());
+  size_t missing_bytes = 0;
+  size_t derived_bytes = 0;
+  for (const Buffer& input : audit.remote->get_task().inputs.attachments) {
+    missing_bytes += find_replicated_body(input) ? 0 : input.size();
+    derived_bytes += lineage_.is_derivable(input) ? input.size() : 0;
+  }
+  const View& view = placer_.get_view();
+  const auto config = view.shards.find(link_.get_shard().get_id());
+  const bool is_replicated = missing_bytes <= RemoteAudit::kMaxPromptInputBytes && config != view.shards.end() &&
+                             !config->second.is_backup_incomplete();
+  const bool is_on_backup = std::exchange(audit.was_replicated, is_replicated) && is_replicated;
+  if (audit.record.origin != local_site && is_working_site(view, local_site)) {
+    return local_site;
+  }
+  if (derived_bytes > RemoteAudit::kMaxPromptInputBytes) {
+    return backup != kNoSite ? backup : placer_.find_next_working_site(local_site, {local_site});
+  }
+  return is_on_backup ? backup : kNoSite;
+}
+
+void RequiredAudits::poll_large_audits() {
+  for (auto& [id, audit] : audits_) {
+    if (has_large_inputs(*audit.remote) && !audit.remote->is_awaited()) {
+      poll_timer_.start(kPollInterval, [this] { poll_large_audits(); });
+      if (audit.remote->start_first_run(select_early_auditor(audit))) {
+        link_.get_platform().reach_fault_point("audit.started_early");
+      }
     }
   }
 }

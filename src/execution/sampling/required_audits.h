@@ -12,6 +12,9 @@
 // its inputs are large or the shard has run out of frames. A shard without frames is not passive during an awaited
 // audit, or once it has been probed for termination. An audit holds up nothing while no other site runs tasks, and is
 // given up once the task has failed on several auditors.
+//
+// Large inputs are part of every move and checkpoint until their audit has ended. So it starts as soon as a replica
+// other than its origin holds them, or if they exist only here and the next flush would send them anyway.
 #pragma once
 
 #include "execution/attempt_link.h"
@@ -63,6 +66,7 @@ class RequiredAudits {
     std::unique_ptr<RemoteAudit> remote;
     bool is_collected = false;
     bool has_seen_empty_shard = false;
+    bool was_replicated = false;  ///< The large inputs, at the previous poll. Their batch has had time to arrive.
   };
 
   /// Returns false if the task cannot be audited.
@@ -71,6 +75,11 @@ class RequiredAudits {
   Audit& insert_audit(uint64_t id, Record&& record);
   /// Replaces the inputs that the backup holds, or gets with a batch that has been cut, by references.
   void insert_references(repetition::Start& start) const;
+  /// Returns the id under which the backup holds `input`, or gets it with a batch that has been cut.
+  std::optional<BodyId> find_replicated_body(const Buffer& input) const;
+  /// Returns the site on which an audit with large inputs should start before it is due, or kNoSite.
+  SiteId select_early_auditor(Audit& audit) const;
+  void poll_large_audits();
   void end_audit(uint64_t id);
 
   RepetitionPlacer& placer_;
@@ -85,6 +94,7 @@ class RequiredAudits {
   /// cost an audit of every site each.
   std::vector<uint64_t> ended_ids_;
   RecordJournal journal_{link_.get_shard()};
+  Timer poll_timer_{link_.get_platform().loop};
 };
 
 }  // namespace neap

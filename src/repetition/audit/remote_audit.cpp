@@ -18,6 +18,8 @@ constexpr Duration kMinRetryDelay = 200ms;
 /// An audit's inputs have the lowest priority on the link.
 constexpr int kTransferTimeFactor = 10;
 constexpr uint32_t kMaxBackoffShift = 6;
+/// If large inputs are late, the link is probably congested, and a further run would add them again.
+constexpr uint32_t kLargeInputBackoffShift = 3;
 /// The successor may still run a task like this one, and is worth waiting for: if another site took its audit, the last
 /// two audits could be left with only one site. That wait lasts for the run time, or this fraction of it once awaited.
 constexpr int kSuccessorWaitDivisor = 8;
@@ -70,6 +72,15 @@ void RemoteAudit::request_run() {
   if (is_awaited_) {
     start_timer_.start(get_run_time() / kAcceptanceWaitDivisor, [this] { start_next_run(); });
   }
+}
+
+bool RemoteAudit::start_first_run(SiteId server) {
+  if (last_auditor_ != kNoSite || excluded_sites_.contains(server) || !is_working_site(placer_.get_view(), server)) {
+    return false;
+  }
+  is_awaited_ = true;
+  start_run(server);
+  return true;
 }
 
 void RemoteAudit::send_offers() {
@@ -140,6 +151,9 @@ void RemoteAudit::start_run(SiteId server) {
   if (is_first && !has_small_inputs() && server == placer_.find_working_backup(options_.shard)) {
     start.terms->shard = options_.shard;
     options_.insert_references(start);
+  }
+  if (start.inputs.rest.get_byte_count() > kMaxPromptInputBytes) {
+    awaited_start_count_ = std::max(awaited_start_count_, kLargeInputBackoffShift);
   }
   remote_.start_run(server, std::move(start));
   if (is_awaited_) {

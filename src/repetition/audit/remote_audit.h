@@ -26,6 +26,9 @@ class RemoteAudit final : private RemoteRepetition::Listener {
     std::function<void()> on_damage;        ///< No site can run the audit, since its inputs are damaged.
   };
 
+  /// Larger inputs would occupy the link just when the attempt spreads.
+  static constexpr size_t kMaxPromptInputBytes = size_t{8} << 20U;
+
   /// Sends nothing yet.
   RemoteAudit(RepetitionPlacer& placer, ClaimedResult claim, Options options);
 
@@ -39,6 +42,9 @@ class RemoteAudit final : private RemoteRepetition::Listener {
 
   /// Offers a long audit, or starts a short one on a further site.
   void request_run();
+  /// Makes the audit awaited, with a first run on `server`. Returns false if it has had a run, or `server` is
+  /// unsuitable.
+  bool start_first_run(SiteId server);
   /// Calls mark_awaited() after `delay`, instead of at an earlier call's time.
   void schedule_wait(Duration delay);
   void mark_awaited();
