@@ -19,9 +19,13 @@ BlockRequester::RequestHandle BlockRequester::request_block(const BlockTransferK
   if (!handle) {
     entry->second.handle = handle = std::make_shared<bool>();
   }
-  entry->second.transfer_class =
-      get_block_priority(key.block) == Priority::kBulk ? TransferClass::kAwaited : transfer_class;
-  if (is_new) {
+  transfer_class = get_block_priority(key.block) == Priority::kBulk ? TransferClass::kAwaited : transfer_class;
+  // A checkpoint must not wait for the same block of a handover, which it may pause.
+  const bool is_promoted = is_pausable(entry->second.transfer_class) && !is_pausable(transfer_class);
+  if (is_new || !is_pausable(transfer_class)) {
+    entry->second.transfer_class = transfer_class;
+  }
+  if (is_new || is_promoted) {
     schedule_request(entry);
     schedule_tick();
   }

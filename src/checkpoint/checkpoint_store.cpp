@@ -1,11 +1,14 @@
 #include "checkpoint/checkpoint_store.h"
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "checkpoint/block_priority.h"
 #include "checkpoint/file_removal.h"
 #include "checkpoint/intervals.h"
 #include "membership/program_homes.h"
+#include "parameters/transfer.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -79,6 +82,18 @@ CheckpointStore::Handle CheckpointStore::store_object(const Uid& program, const 
                                                     std::move(policy), std::move(on_end));
 }
 
+void CheckpointStore::start_upload(checkpoint::PartUpload& upload) {
+  upload.transfer = store_object(
+      upload.program, upload.contents, {upload.number}, upload.replica_range, {[&upload] { return upload.is_urgent; }},
+      [&upload](std::optional<StoredObject> part) { std::exchange(upload.on_end, nullptr)(std::move(part)); });
+  context_.platform.reach_fault_point("checkpoint.upload_started");
+}
+
+CheckpointStore::Handle CheckpointStore::recover_part(const Uid& program, SiteId site, checkpoint::PartQuery query,
+                                                      checkpoint::PartRecovery::Handler on_end) {
+  return std::make_unique<checkpoint::PartRecovery>(context_, program, site, query, std::move(on_end));
+}
+
 bool CheckpointStore::has_object(uint64_t number) const {
   const auto has_label = [number](const auto& entry) { return entry.second.label.number == number; };
   return std::ranges::any_of(receivers_, [number](const auto& entry) { return std::get<3>(entry.first) == number; }) ||
@@ -88,8 +103,9 @@ bool CheckpointStore::has_object(uint64_t number) const {
 
 bool CheckpointStore::may_delay_move(ShardId shard) {
   const TimePoint now = context_.platform.loop.get_time();
-  std::erase_if(move_due_times_, [now](const auto& entry) { return now - entry.second > 3 * kMaxMoveDelay; });
-  return now - move_due_times_.try_emplace(shard, now).first->second < kMaxMoveDelay;
+  std::erase_if(move_due_times_,
+                [now](const auto& entry) { return now - entry.second > 3 * parameters::max_move_delay; });
+  return now - move_due_times_.try_emplace(shard, now).first->second < parameters::max_move_delay;
 }
 
 bool CheckpointStore::is_shard_being_copied(ShardId shard) const {
@@ -164,7 +180,8 @@ bool CheckpointStore::poll_handover(bool has_no_replicas) {
     return false;
   }
   const auto [object_count, required_count, optional_end_time] = handover_->advance_copies(programs_);
-  return has_no_replicas && required_count == 0 &&
+  return has_no_replicas && required_count == 0 && !detached_parts_.has_unreported_part() &&
+         std::ranges::none_of(std::views::values(receivers_), &checkpoint::ObjectReceiver::is_late) &&
          ((object_count == 0 && receivers_.empty()) || now >= optional_end_time);
 }
 
@@ -211,6 +228,7 @@ void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope&
       Overloaded{
           [&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
           [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request); },
+          [&](const checkpoint::PartQuery& query) { detached_parts_.handle_query(sender, program, query); },
           [&](const checkpoint::HolderNotice& notice) { open_program(program).record_holders(notice); },
           [&](const checkpoint::BlockProbe& probe) {
             if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
@@ -288,14 +306,17 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
                      }
                      receivers_.erase(key);
                    })
-      .first->second.report_progress(request.transfer_class);
+      .first->second.report_progress(request);
 }
 
 void CheckpointStore::serve_block(SiteId requester, const Uid& program, const checkpoint::BlockRequest& request) {
   const BlockId& block = request.block;
   const checkpoint::BlockTransferKey key{requester, program, block};
-  if (context_.unsent_blocks.contains(key)) {
-    return;
+  if (const auto unsent = context_.unsent_blocks.find(key); unsent != context_.unsent_blocks.end()) {
+    if (!is_pausable(unsent->second.transfer_class) || is_pausable(request.transfer_class)) {
+      return;
+    }
+    context_.unsent_blocks.erase(unsent);
   }
   for (const auto& [id, transfer] : context_.transfers) {
     if (transfer->get_program() == program && transfer->serve_block(requester, request)) {
@@ -303,7 +324,7 @@ void CheckpointStore::serve_block(SiteId requester, const Uid& program, const ch
     }
   }
   if (checkpoint::ProgramFiles& files = open_program(program); files.has_block(block)) {
-    context_.unsent_blocks.try_emplace(key);
+    context_.unsent_blocks[key] = {request.transfer_class};
     files.read_block(block, [this, key, request](std::optional<Buffer> contents) {
       if (!contents) {
         context_.platform.logger.warn("a checkpoint file of program {} is missing or has a checksum mismatch",

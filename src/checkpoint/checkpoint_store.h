@@ -7,11 +7,13 @@
 //   BlockRequest   -> BlockReply      From memory or from the disk. Both ends wait for their TransferScheduler.
 //   BlockProbe     -> BlockNotQueued  Detects the loss of a request or a reply: see block_requester.h.
 //   HolderNotice                      Tells the holders of a checkpoint's object where its other copies are.
+//   PartQuery      -> PartReply       Finishes the part of a shard that has moved: see detached_parts.h.
 //   RetentionQuery -> RetentionReply  Each holder periodically asks the program's catalog shard what to keep, so a site
 //                                     that was away removes its files too.
 //   ManifestQuery  -> ManifestReply   Finds a program whose catalog shard is gone. ShardManifestQuery finds all.
 #pragma once
 
+#include "checkpoint/detached_parts.h"
 #include "checkpoint/file_handover.h"
 #include "checkpoint/manifest_search.h"
 #include "checkpoint/object_receiver.h"
@@ -33,6 +35,12 @@ class CheckpointStore {
   [[nodiscard]] Handle store_object(const Uid& program, const Message& contents, checkpoint::ObjectLabel label,
                                     checkpoint::ReplicaRange replica_range, checkpoint::UploadPolicy policy,
                                     checkpoint::ObjectUpload::Handler on_end);
+  /// As store_object(). `upload` owns the transfer.
+  void start_upload(checkpoint::PartUpload& upload);
+  /// Takes over a part whose shard moves.
+  void detach_part(std::unique_ptr<checkpoint::PartUpload> upload) { detached_parts_.add_part(std::move(upload)); }
+  [[nodiscard]] Handle recover_part(const Uid& program, SiteId site, checkpoint::PartQuery query,
+                                    checkpoint::PartRecovery::Handler on_end);
   /// Waits for absent holders if the live ones lack a block.
   [[nodiscard]] Handle load_object(const Uid& program, const StoredObject& object, LoadHandler on_end);
   [[nodiscard]] Handle find_manifest(const Uid& program, checkpoint::ManifestSearch::Handler on_end);
@@ -53,11 +61,12 @@ class CheckpointStore {
   bool poll_handover(bool has_no_replicas);
 
   /// To be called when a planned move of `shard` is due during an urgent checkpoint. The checkpoints of all programs
-  /// together delay a move by at most kMaxMoveDelay.
+  /// together delay a move by at most parameters::max_move_delay.
   bool may_delay_move(ShardId shard);
   /// Returns whether `shard` is being repaired or moved.
   bool is_shard_being_copied(ShardId shard) const;
-  static constexpr Duration kMaxMoveDelay = std::chrono::seconds(20);
+  /// For an urgent checkpoint whose cut or flush waits for this site's link.
+  [[nodiscard]] MovePause pause_moves() { return context_.messenger.pause_moves(TransferDirection::kOutgoing); }
 
  private:
   /// The program, the sender, and the object's root and number.
@@ -84,6 +93,7 @@ class CheckpointStore {
   std::map<Sha256Digest, Uid> donors_;  ///< By sharing key. The programs that have no files are erased lazily.
   Uid last_queried_result_;
   std::map<ShardId, TimePoint> move_due_times_;
+  checkpoint::DetachedParts detached_parts_{context_, std::bind_front(&CheckpointStore::start_upload, this)};
   std::optional<checkpoint::FileHandover> handover_;
   TimePoint handover_start_time_;
   TimePoint handover_query_time_ = TimePoint::min();

@@ -135,7 +135,8 @@ void FileHandover::start_copy(const DueObject& object) {
                        .is_lasting = object.is_lasting,
                        .shard = object.is_lasting ? object.info.replica_range.shard : kNoShard};
   uploads_[object.key] = std::make_unique<ObjectUpload>(
-      context_, program, BlockMap(), StoreRequest{root, object.info.label, object.info.replica_range, true},
+      context_, program, BlockMap(),
+      StoreRequest{root, object.info.label, object.info.replica_range, true, TransferClass::kLeaveCopy},
       UploadPolicy{.extra_copy = copy}, [this, key = object.key](const std::optional<StoredObject>& stored) {
         finished_objects_[key] = stored ? SIZE_MAX : count_active_sites(context_.membership.get_view()) + 1;
         context_.platform.reach_fault_point("checkpoint.handover_finished");

@@ -24,6 +24,10 @@ struct CheckpointIntervals {
   Duration relocation_delay = base_loss / 6;
   /// 8 s: an upload that still waits for one holder then asks a substitute too.
   Duration substitution_delay = base_loss * 2 / 15;
+  /// 5 s: a checkpoint that takes longer is competing with other transfers, and becomes urgent.
+  Duration urgency_delay = base_loss / 12;
+  /// 2 s: a site that has been sending or receiving an urgent part for this long pauses its planned moves.
+  Duration move_pause_delay = base_loss / 30;
   /// 30 s: an outcome is published after this long even if its third copy is still incomplete.
   Duration max_result_delay = base_loss / 2;
   /// 30 s: a leaver waits this long for a checkpoint that is being stored, and that would replace its files.

@@ -1,5 +1,7 @@
 #include "checkpoint/object_download.h"
 
+#include <ranges>
+
 #include "parameters/checkpoints.h"
 
 namespace neap::checkpoint {
@@ -16,6 +18,22 @@ ObjectDownload::ObjectDownload(SiteContext& context, const Uid& program, StoredO
     : Transfer(context, program), object_(std::move(object)), waiting_blocks_{object_.root} {
   std::ranges::stable_partition(object_.holders, [this](SiteId site) { return site == get_local_site(); });
   step_timer_.start({}, [this] { fill_window(); });
+}
+
+void ObjectDownload::share_download(std::vector<SiteId> peers, SiteId source) {
+  const auto index = static_cast<size_t>(std::ranges::find(peers, get_local_site()) - peers.begin());
+  const size_t count = std::max<size_t>(peers.size(), 1);
+  std::ranges::stable_sort(waiting_blocks_, {},
+                           [=](const BlockId& block) { return (block.hash.low % count + count - index) % count; });
+  std::erase(peers, get_local_site());
+  object_.holders = std::move(peers);
+  object_.holders.push_back(source);
+  is_shared_ = true;
+  defer_local_blocks();
+}
+
+void ObjectDownload::defer_local_blocks() {
+  std::ranges::stable_partition(waiting_blocks_, [this](const BlockId& block) { return !has_local_block(block); });
 }
 
 void ObjectDownload::fill_window() {
@@ -51,9 +69,16 @@ void ObjectDownload::fetch_block(const BlockId& block) {
 void ObjectDownload::request_block(const BlockId& block) {
   Request& request = requests_[block];
   bool may_exist = false;
-  for (const SiteId site : object_.holders) {
+  std::vector<SiteId> sources = object_.holders;
+  if (is_shared_) {
+    std::ranges::stable_sort(sources, {}, [this](SiteId site) {
+      return std::ranges::count(std::views::values(requests_), site, &Request::source);
+    });
+  }
+  for (const SiteId site : sources) {
     const SiteInfo* info = request.lacking_sites.contains(site) ? nullptr : get_view().find_site(site);
     if (info != nullptr && info->is_live()) {
+      request.source = site;
       request.handle = get_context().block_requester.request_block({site, get_program(), block}, transfer_class_);
       return;
     }
@@ -122,7 +147,7 @@ void ObjectDownload::accept_block(const BlockId& block, const Buffer& contents) 
     index_ = decode_index(contents);
     std::ranges::copy_if(std::set(index_.blocks.begin(), index_.blocks.end()), std::back_inserter(waiting_blocks_),
                          [this](const BlockId& other) { return is_block_needed(other); });
-    std::ranges::stable_partition(waiting_blocks_, [this](const BlockId& other) { return !has_local_block(other); });
+    defer_local_blocks();
   }
   handle_block(block, contents);
 }

@@ -30,6 +30,9 @@ class ObjectDownload : public Transfer {
   virtual void handle_end(bool is_complete) = 0;
 
   void set_transfer_class(TransferClass transfer_class) { transfer_class_ = transfer_class; }
+  /// Each of `peers`, which may include this site, starts with its own share of the blocks of `source`. From then on,
+  /// a request goes to the site with the fewest unanswered ones, and rather to a peer.
+  void share_download(std::vector<SiteId> peers, SiteId source);
   void finish_block(const BlockId& block);
   void end_download(bool is_complete);
   const BlockId& get_root() const { return object_.root; }
@@ -42,9 +45,11 @@ class ObjectDownload : public Transfer {
  private:
   struct Request {
     std::set<SiteId> lacking_sites;
+    SiteId source = kNoSite;
     BlockRequester::RequestHandle handle;
   };
 
+  void defer_local_blocks();
   void fill_window();
   void fetch_block(const BlockId& block);
   void request_block(const BlockId& block);
@@ -59,6 +64,7 @@ class ObjectDownload : public Transfer {
   std::deque<BlockId> waiting_blocks_;
   std::map<BlockId, Request> requests_;  ///< The unanswered ones.
   uint64_t window_bytes_ = 0;
+  bool is_shared_ = false;
   bool has_ended_ = false;
   Timer step_timer_{get_platform().loop};
   Timer timeout_timer_{get_platform().loop};

@@ -19,13 +19,31 @@ ObjectReceiver::ObjectReceiver(SiteContext& context, const Uid& program, Program
       find_donor_(std::move(find_donor)),
       on_end_(std::move(on_end)) {}
 
-void ObjectReceiver::report_progress(TransferClass transfer_class) {
+void ObjectReceiver::report_progress(const StoreRequest& request) {
+  const TransferClass transfer_class = request.transfer_class;
   set_transfer_class(transfer_class);
+  if (request.peers != shared_peers_ && !get_index().blocks.empty()) {
+    share_download(shared_peers_ = request.peers, sender_);
+  }
+  move_pause_ =
+      needs_source() ? get_context().pause_moves(TransferDirection::kIncoming, transfer_class, start_time_) : nullptr;
   const bool is_repetition = expiry_timer_.is_pending();
   start_expiry_timer();
+  if (is_repetition && needs_source()) {
+    local_blocks_.merge(get_context().collect_replica_blocks(request_.replica_range));  // A flush may have arrived.
+  }
   if (is_repetition) {
     send_reply(is_waiting_for_source() ? StoreReply::State::kAwaitingBlocks : StoreReply::State::kFetching);
   }
+}
+
+bool ObjectReceiver::serve_block(SiteId requester, const BlockRequest& request) {
+  const auto block = local_blocks_.find(request.block);
+  if (block == local_blocks_.end() || !block->second.is_intact()) {
+    return false;
+  }
+  get_context().send_block({requester, get_program(), request.block}, request.transfer_class, block->second);
+  return true;
 }
 
 void ObjectReceiver::start_expiry_timer() {

@@ -17,7 +17,10 @@ class ObjectReceiver final : public ObjectDownload {
                  const StoreRequest& request, BlockMap local_blocks, DonorFinder find_donor, Callback on_end);
 
   /// Answers a repetition of the request. The receiver ends if these stop, unless it can finish a handover alone.
-  void report_progress(TransferClass transfer_class);
+  void report_progress(const StoreRequest& request);
+  /// Returns whether a late checkpoint waits for the object's blocks to arrive.
+  bool is_late() const { return move_pause_ != nullptr; }
+  bool serve_block(SiteId requester, const BlockRequest& request) override;
 
  private:
   bool is_block_needed(const BlockId& block) override { return !files_.has_block(block); }
@@ -40,6 +43,9 @@ class ObjectReceiver final : public ObjectDownload {
   BlockMap local_blocks_;
   DonorFinder find_donor_;
   Callback on_end_;
+  TimePoint start_time_ = get_platform().loop.get_time();
+  std::vector<SiteId> shared_peers_;
+  MovePause move_pause_;
   Timer expiry_timer_{get_platform().loop};
 };
 

@@ -78,7 +78,9 @@ void ObjectUpload::poll_holders() {
   timer_.start(parameters::checkpoint_upload_poll_interval, [this] { poll_holders(); });
   if (policy_.is_urgent && count_block_bytes(blocks_) > kMaxUnpacedBytes) {
     request_.transfer_class = policy_.is_urgent() ? TransferClass::kUrgentCopy : TransferClass::kBackgroundCopy;
+    move_pause_ = get_context().pause_moves(TransferDirection::kOutgoing, request_.transfer_class, start_time_);
   }
+  update_peers();
   for (const auto& [site, progress] : std::map(unfinished_holders_)) {
     if (get_view().is_site_live(site) && !is_stalled(progress)) {
       send_payload(site, request_);
@@ -95,6 +97,14 @@ void ObjectUpload::poll_holders() {
     add_holder(finished_holders);
   }
   add_holders();
+}
+
+void ObjectUpload::update_peers() {
+  const bool has_substitute = holders_.size() > copy_count_;
+  request_.peers = move_pause_ || has_substitute ? holders_ : std::vector<SiteId>();
+  std::erase_if(request_.peers, [&](SiteId site) {
+    return site == get_local_site() || (has_substitute && unfinished_holders_.contains(site));
+  });
 }
 
 void ObjectUpload::drop_holder(SiteId site) {

@@ -40,6 +40,8 @@ class ObjectUpload final : public Transfer {
 
   bool is_stalled(const Progress& progress) const;
   void poll_holders();
+  /// Lets the holders fetch from each other once this site's link may be what delays them.
+  void update_peers();
   void end_upload();
   void drop_holder(SiteId site);
   /// Returns false if no site is left.
@@ -49,12 +51,14 @@ class ObjectUpload final : public Transfer {
   BlockMap blocks_;
   StoreRequest request_;
   Handler on_end_;
+  TimePoint start_time_ = get_platform().loop.get_time();
   TimePoint substitution_time_;
   UploadPolicy policy_;
   size_t copy_count_ = policy_.extra_copy ? 1 : StoredObject::kCopyCount;
   std::vector<SiteId> holders_;
   std::map<SiteId, Progress> unfinished_holders_;
   std::set<SiteId> asked_sites_;
+  MovePause move_pause_;
   Timer timer_{get_platform().loop};
 };
 

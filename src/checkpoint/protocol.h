@@ -31,6 +31,8 @@ struct StoreRequest {
   ReplicaRange replica_range;
   bool is_handover = false;  ///< The sender leaves, so a site that already has the object refuses it.
   TransferClass transfer_class = TransferClass::kAwaited;  ///< It may change with each repetition.
+  /// The other holders, once the sender's link is too slow to send each its own copy. They are asked first.
+  std::vector<SiteId> peers = {};
 };
 
 /// An upload has ended. Until the catalog shard names the object, this is all that a holder knows of the other copies.
@@ -107,9 +109,23 @@ struct ShardManifestReply {
   std::map<Uid, ManifestReply> manifests;
 };
 
-using Payload =
-    std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply, ManifestQuery,
-                 ManifestReply, BlockProbe, BlockNotQueued, ShardManifestQuery, ShardManifestReply, HolderNotice>;
+/// To a former primary of `shard`: see detached_parts.h.
+struct PartQuery {
+  ShardId shard = kNoShard;
+  uint64_t number = 0;
+};
+
+/// Sent only once the upload has ended, or if there is none.
+struct PartReply {
+  ShardId shard = kNoShard;
+  uint64_t number = 0;
+  std::optional<StoredObject> part;
+  uint64_t byte_count = 0;
+};
+
+using Payload = std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply,
+                             ManifestQuery, ManifestReply, BlockProbe, BlockNotQueued, ShardManifestQuery,
+                             ShardManifestReply, HolderNotice, PartQuery, PartReply>;
 
 struct Envelope {
   Uid program;

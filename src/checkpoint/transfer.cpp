@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "checkpoint/block_priority.h"
+#include "checkpoint/intervals.h"
 
 namespace neap::checkpoint {
 
@@ -25,8 +26,14 @@ void SiteContext::send_block(const BlockTransferKey& key, TransferClass transfer
         unsent_blocks.erase(key);
       });
   if (pending_send) {
-    unsent_blocks[key] = std::move(pending_send);
+    unsent_blocks[key] = {transfer_class, std::move(pending_send)};
   }
+}
+
+MovePause SiteContext::pause_moves(TransferDirection direction, TransferClass transfer_class,
+                                   TimePoint start_time) const {
+  const bool is_slow = platform.loop.get_time() >= start_time + CheckpointIntervals(*platform.limits).move_pause_delay;
+  return transfer_class == TransferClass::kUrgentCopy && is_slow ? messenger.pause_moves(direction) : nullptr;
 }
 
 BlockMap SiteContext::collect_replica_blocks(const ReplicaRange& range) const {

@@ -11,6 +11,11 @@ using ReplicaScanner = std::function<void(const ReplicaRange& range, const Stora
 
 /// What the transfers of one site share.
 struct SiteContext {
+  struct UnsentBlock {
+    TransferClass transfer_class = TransferClass::kAwaited;
+    PendingSend pending_send = nullptr;
+  };
+
   Platform& platform;
   const Membership& membership;
   Messenger& messenger;
@@ -20,10 +25,12 @@ struct SiteContext {
   uint64_t written_block_count = 0;
   BlockRequester block_requester{*this};
   /// The replies that wait for the disk or for the TransferScheduler.
-  std::map<BlockTransferKey, PendingSend> unsent_blocks;
+  std::map<BlockTransferKey, UnsentBlock> unsent_blocks;
 
   void send_payload(SiteId receiver, const Uid& program, Payload payload, Priority priority = Priority::kControl) const;
   void send_block(const BlockTransferKey& key, TransferClass transfer_class, std::optional<Buffer> contents);
+  /// Returns null unless a transfer of `transfer_class` that began at `start_time` is urgent and slow.
+  MovePause pause_moves(TransferDirection direction, TransferClass transfer_class, TimePoint start_time) const;
   /// Returns the blocks that the local replica has in memory.
   BlockMap collect_replica_blocks(const ReplicaRange& range) const;
 };

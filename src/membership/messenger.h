@@ -58,6 +58,8 @@ class Messenger {
   /// Reports bulk data that has crossed the link without schedule_transfer(), so that lower classes yield to it.
   virtual void record_transfer(TransferDirection /*direction*/, TransferClass /*transfer_class*/,
                                size_t /*byte_count*/) {}
+  /// Gives the link to a checkpoint that is late: see transfer_scheduler.h.
+  [[nodiscard]] virtual MovePause pause_moves(TransferDirection /*direction*/) { return nullptr; }
 
   /// As schedule_transfer(), for an outgoing message of unknown size to which no other class yields.
   [[nodiscard]] PendingSend await_send_capacity(SiteId receiver, Priority priority, Callback send) {

@@ -41,6 +41,7 @@ class RoutingMessenger final : public Messenger {
   void record_transfer(TransferDirection direction, TransferClass transfer_class, size_t byte_count) override {
     scheduler_.record_transfer(direction, transfer_class, byte_count);
   }
+  MovePause pause_moves(TransferDirection direction) override { return scheduler_.pause_moves(direction); }
 
   void send_membership_message(SiteId receiver, const MembershipMessage& message);
   /// Passes a message from another site to the handler of `service`.

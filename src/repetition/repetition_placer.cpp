@@ -16,6 +16,8 @@ constexpr Duration kMinHeartbeatTimeout = 10s;
 constexpr int kUnawaitedTimeFactor = 8;
 /// A message may get only this fraction of a link.
 constexpr int kTransferTimeFactor = 6;
+/// The link may be slower than its estimate, and a timeout would send the inputs again.
+constexpr int kLargeAuditTimeFactor = 16;
 constexpr uint32_t kMaxDoublingCount = 6;
 /// A sample may wait for its inputs during two generations of a lineage log.
 constexpr Duration kSampleInputTimeout = 20s;
@@ -119,7 +121,10 @@ void RemoteRepetition::start_run(SiteId server, Start start) {
   NEAP_ASSERT(is_audit(start.purpose) == is_audit_ && start.terms.has_value() == is_audit_);
   std::erase(offered_sites_, server);
   const int time_factor = start.purpose == RepetitionPurpose::kRequiredAudit ? kUnawaitedTimeFactor : 1;
-  const Duration transfer_time = placer_.platform_.estimate_transfer_time(start.inputs.rest.get_byte_count());
+  const size_t input_bytes = start.inputs.rest.get_byte_count();
+  const bool is_large_audit = is_audit_ && input_bytes > placer_.platform_.limits->max_queued_bytes;
+  const Duration transfer_time =
+      placer_.platform_.estimate_transfer_time(input_bytes) * (is_large_audit ? kLargeAuditTimeFactor : 1);
   Run& run = runs_[server] = {.id = placer_.allocate_id(),
                               .timeout = (time_factor * kMinHeartbeatTimeout + kTransferTimeFactor * transfer_time) *
                                          (1U << std::min(timeout_count_, kMaxDoublingCount)),
@@ -131,7 +136,10 @@ void RemoteRepetition::start_run(SiteId server, Start start) {
     start.purpose = is_awaited_ ? RepetitionPurpose::kAwaitedAudit : start.purpose;
     channel.send_start(std::move(start));
   };
-  if (is_audit_) {
+  if (is_large_audit) {
+    run.pending_start = placer_.messenger_.schedule_transfer(
+        {TransferDirection::kOutgoing, TransferClass::kPausableCopy, server, input_bytes}, std::move(send_start));
+  } else if (is_audit_) {
     run.pending_start = placer_.messenger_.await_send_capacity(server, channel.get_priority(), std::move(send_start));
   } else {
     send_start();

@@ -1,12 +1,18 @@
 #include "replication/body_stream.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/codec.h"
 #include "parameters/replication.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
+namespace {
+
+constexpr Duration kClassPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
 
 BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
                                 BodyPriority priority) {
@@ -67,18 +73,26 @@ TransferClass BodySender::select_transfer_class() const {
       return !body.expired() && body.lock()->priority == BodyPriority::kUrgent;
     });
   };
-  return is_leaving(config.primary) || is_leaving(config.backup) || !urgent_bodies_.empty() ||
-                 std::ranges::any_of(sent_bodies_, has_urgent_body)
-             ? TransferClass::kAwaited
-             : TransferClass::kUrgentCopy;
+  if (!urgent_bodies_.empty() || std::ranges::any_of(sent_bodies_, has_urgent_body)) {
+    return TransferClass::kAwaited;
+  }
+  const bool is_candidate = follower_ != config.backup;
+  if (is_leaving(config.primary) || is_leaving(config.backup)) {
+    return is_candidate ? TransferClass::kLeaveCopy : TransferClass::kAwaited;
+  }
+  return is_candidate ? TransferClass::kPausableCopy : TransferClass::kUrgentCopy;
 }
 
 void BodySender::send_bodies() {
-  if (urgent_bodies_.empty() && ordinary_bodies_.empty() && released_ids_.empty()) {
+  if (urgent_bodies_.empty() && ordinary_bodies_.empty() && released_ids_.empty() && window_.is_empty()) {
     return;
   }
   const TransferClass transfer_class = select_transfer_class();
   window_.set_transfer_class(transfer_class);
+  if (is_pausable(transfer_class)) {
+    // A paused stream gets no receipt, and a crash may make it a repair.
+    class_timer_.start(kClassPollInterval, [this] { send_bodies(); });
+  }
   // A second entry keeps the link busy while the receipt for a body larger than the window returns.
   while (window_.get_queued_bytes() < parameters::body_window_bytes || sent_bodies_.size() < 2) {
     BodyEntry entry{.released_ids = std::exchange(released_ids_, {}), .transfer_class = transfer_class};
@@ -129,6 +143,11 @@ Receipt BodyReceiver::handle_segment(const Segment& segment) noexcept {
   }
   window_.acknowledged_count = window_.received_count;
   return window_.answer_segment(segment);
+}
+
+std::vector<Buffer> BodyReceiver::list_bodies() const {
+  const auto bodies = std::views::values(bodies_);
+  return {bodies.begin(), bodies.end()};
 }
 
 bool BodyReceiver::resolve_references(LogPart& part) const {

@@ -38,7 +38,9 @@ class BodySender {
   using BodyHandle = std::shared_ptr<Body>;
 
   BodySender(const ShardContext& context, const ProcessId& follower, SendWindow::Transmitter transmit)
-      : context_(context), window_(context, follower, Priority::kBackground, 0, std::move(transmit)) {}
+      : context_(context),
+        follower_(follower),
+        window_(context, follower, Priority::kBackground, 0, std::move(transmit)) {}
 
   BodyHandle add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
                       BodyPriority priority = BodyPriority::kOrdinary);
@@ -61,6 +63,7 @@ class BodySender {
   TransferClass select_transfer_class() const;
 
   const ShardContext& context_;
+  const ProcessId& follower_;
   SendWindow window_;
   uint64_t next_id_ = 0;
   std::deque<std::weak_ptr<Body>> urgent_bodies_;
@@ -70,6 +73,7 @@ class BodySender {
   std::deque<std::vector<std::weak_ptr<Body>>> sent_bodies_;
   absl::flat_hash_map<BufferKey, std::weak_ptr<Body>> held_bodies_;
   std::vector<uint64_t> released_ids_;
+  Timer class_timer_{context_.get_platform().loop};
 };
 
 using BodyHandle = BodySender::BodyHandle;
@@ -82,6 +86,7 @@ class BodyReceiver {
   Receipt handle_segment(const Segment& segment) noexcept;
   /// Puts the bodies that `part` names into its changes. Returns false if one of them is unknown.
   bool resolve_references(LogPart& part) const;
+  std::vector<Buffer> list_bodies() const;
 
  private:
   const ShardContext& context_;

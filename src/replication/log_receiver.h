@@ -15,6 +15,7 @@ class LogReceiver final : private FollowedShard {
   const ProcessId& get_primary() const { return primary_; }
   uint64_t get_stream_id() const { return stream_id_; }
   bool needs_snapshot() const { return needs_snapshot_; }
+  std::vector<Buffer> list_staged_bodies() const { return bodies_.list_bodies(); }
 
   /// Answers the OpenLog request, or a repetition of it.
   void send_opened() const;

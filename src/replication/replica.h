@@ -30,6 +30,9 @@ class Replica {
     return primary_ ? primary_->get_saved_position() : std::nullopt;
   }
   bool has_state_machine() const { return primary_ && !primary_->is_stopped(); }
+  std::vector<Buffer> list_staged_bodies() const {
+    return receiver_ ? receiver_->list_staged_bodies() : std::vector<Buffer>();
+  }
 
   /// Takes the role that the view assigns. It must precede all other events, and the view must have the shard.
   void handle_view_change(const ViewChange& change);

@@ -75,6 +75,11 @@ class ReplicaManager::Implementation {
     }
   }
 
+  std::vector<Buffer> list_staged_bodies(ShardId shard) const {
+    const auto entry = replicas_.find(shard);
+    return entry != replicas_.end() ? entry->second.list_staged_bodies() : std::vector<Buffer>();
+  }
+
   std::vector<replication::LoanId> list_placeholders(ShardId shard) const {
     std::vector<replication::LoanId> loans;
     if (const auto entry = replicas_.find(shard); entry != replicas_.end()) {
@@ -247,6 +252,10 @@ std::vector<replication::LoanId> ReplicaManager::list_placeholders(ShardId shard
 
 bool ReplicaManager::holds_loan(ShardId shard, const replication::LoanId& loan) const {
   return implementation_->get_loan_table().find_body(shard, loan) != nullptr;
+}
+
+std::vector<Buffer> ReplicaManager::list_staged_bodies(ShardId shard) const {
+  return implementation_->list_staged_bodies(shard);
 }
 
 void ReplicaManager::scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const {

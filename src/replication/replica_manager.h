@@ -40,6 +40,8 @@ class ReplicaManager {
   /// Calls `visitor` with the rest of the key and the value of each record under `prefix` in this site's copy of
   /// `shard`. The copy may be old or unsaved, so this serves only checks and diagnosis.
   void scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const;
+  /// Returns the bodies that this site has received for `shard` ahead of their records, in no fixed order.
+  std::vector<Buffer> list_staged_bodies(ShardId shard) const;
   /// For checks only: the loans whose values this site's copy of `shard` lacks, and whether this site has lent one.
   std::vector<replication::LoanId> list_placeholders(ShardId shard) const;
   bool holds_loan(ShardId shard, const replication::LoanId& loan) const;

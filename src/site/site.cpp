@@ -21,6 +21,7 @@ Site::Site(Platform& platform, Executor& executor, MembershipOptions options, Ca
       checkpoint_store_(platform, membership_service_.get_membership(), membership_service_.get_messenger(),
                         [this](const checkpoint::ReplicaRange& range, const Storage::Visitor& visitor) {
                           replica_manager_.scan_records(range.shard, range.key_prefix, visitor);
+                          visitor({}, {{}, replica_manager_.list_staged_bodies(range.shard)});
                         }),
       engine_(create_engine(platform, membership_service_.get_membership(), membership_service_.get_messenger(),
                             executor, &checkpoint_store_)),

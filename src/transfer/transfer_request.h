@@ -12,11 +12,17 @@ namespace neap {
 enum class TransferClass : uint8_t {
   kTokens,          ///< Channels and batches.
   kReplica,         ///< The copy of a shard that lacks a replica, or whose replica leaves.
-  kAwaited,         ///< A task, a leave or a client waits for it.
+  kAwaited,         ///< A task or a client waits for it.
+  kLeaveCopy,       ///< A leaver's shards and files. As kAwaited, but it can be paused.
   kUrgentCopy,      ///< A flush, or a checkpoint whose loss bound is at risk.
+  kPausableCopy,    ///< Any other planned move of a shard, or an audit's large inputs. As kUrgentCopy otherwise.
   kBackgroundCopy,  ///< Any other checkpoint.
 };
-inline constexpr size_t kTransferClassCount = 5;
+inline constexpr size_t kTransferClassCount = 7;
+
+constexpr bool is_pausable(TransferClass transfer_class) {
+  return transfer_class == TransferClass::kLeaveCopy || transfer_class == TransferClass::kPausableCopy;
+}
 
 enum class TransferDirection : uint8_t { kOutgoing, kIncoming };
 
@@ -29,5 +35,7 @@ struct TransferRequest {
 
 /// A transfer that waits for its turn. Destroying it cancels the transfer, which is legal inside its own callback.
 using PendingSend = std::shared_ptr<Callback>;
+/// The pausable classes wait while one exists.
+using MovePause = std::shared_ptr<void>;
 
 }  // namespace neap

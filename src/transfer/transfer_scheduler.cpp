@@ -28,6 +28,8 @@ constexpr Duration kMaxBusyGap = std::chrono::seconds(1);
 /// For this long, even an urgent copy gets the smallest share beside replicas. A larger one would prolong the time in
 /// which one more crash loses a shard.
 constexpr Duration kReplicaPrecedenceTime = std::chrono::seconds(10);
+/// Moves that have had the link for this long start a new series of pauses.
+constexpr Duration kMaxPauseGap = std::chrono::seconds(5);
 
 Priority get_priority(TransferClass transfer_class) {
   return transfer_class == TransferClass::kTokens ? Priority::kBulk : Priority::kBackground;
@@ -92,11 +94,30 @@ void TransferScheduler::record_transfer(TransferDirection direction, TransferCla
   usage.last_byte_count = byte_count;
 }
 
+MovePause TransferScheduler::pause_moves(TransferDirection direction) {
+  PauseSeries& series = pauses_.at(static_cast<size_t>(direction));
+  MovePause pause = series.handle.expired() ? std::make_shared<bool>() : series.handle.lock();
+  series.handle = pause;
+  return pause;
+}
+
+bool TransferScheduler::is_paused(const TransferRequest& request) {
+  PauseSeries& series = pauses_.at(static_cast<size_t>(request.direction));
+  if (!is_pausable(request.transfer_class) || series.handle.expired()) {
+    return false;
+  }
+  const TimePoint now = platform_.loop.get_time();
+  if (now > std::exchange(series.last_wait_time, now) + kMaxPauseGap) {
+    series.start_time = now;
+  }
+  return (now - series.start_time) % (parameters::max_move_delay * 3 / 2) < parameters::max_move_delay;
+}
+
 bool TransferScheduler::is_within_share(const TransferRequest& request) {
   const TimePoint now = platform_.loop.get_time();
   const auto is_busy = [&](TransferClass other) { return now < get_usage(request.direction, other).busy_end_time; };
   const bool is_background = request.transfer_class == TransferClass::kBackgroundCopy;
-  int level_count = is_background && is_busy(TransferClass::kAwaited) ? 1 : 0;
+  int level_count = is_background && (is_busy(TransferClass::kAwaited) || is_busy(TransferClass::kLeaveCopy)) ? 1 : 0;
   if (is_busy(TransferClass::kReplica)) {
     const TimePoint start_time = get_usage(request.direction, TransferClass::kReplica).busy_start_time;
     level_count = is_background || now < start_time + kReplicaPrecedenceTime ? 2 : 1;
@@ -150,8 +171,8 @@ std::shared_ptr<TransferScheduler::Ticket> TransferScheduler::find_next_ticket()
       queue.tickets.pop_front();
     }
     if (auto ticket = queue.tickets.empty() ? nullptr : queue.tickets.front().lock();
-        ticket && (!next || ticket->number < next->number) && is_within_share(ticket->request) &&
-        is_within_budget(ticket->request, queue)) {
+        ticket && (!next || ticket->number < next->number) && !is_paused(ticket->request) &&
+        is_within_share(ticket->request) && is_within_budget(ticket->request, queue)) {
       next = std::move(ticket);
     }
   }

@@ -5,8 +5,14 @@
 namespace neap {
 
 CheckpointRound::CheckpointRound(const CheckpointServices& services, const AttemptId& attempt, CutId cut,
-                                 const ShardCounts& base_counts, bool is_urgent)
-    : services_(services), attempt_(attempt), cut_(cut), is_urgent_(is_urgent), counts_(base_counts) {}
+                                 const ShardCounts& base_counts, bool is_urgent,
+                                 std::function<void(ShardId, const PartReport&)> on_recovered)
+    : services_(services),
+      attempt_(attempt),
+      cut_(cut),
+      is_urgent_(is_urgent),
+      counts_(base_counts),
+      on_recovered_(std::move(on_recovered)) {}
 
 void CheckpointRound::send_request(ShardId shard) {
   const View& view = services_.get_view();
@@ -36,6 +42,9 @@ void CheckpointRound::handle_report(ShardId sender, const CutReport& report) {
     return;
   }
   reports_[sender] = report;
+  if (const View& view = services_.get_view(); view.shards.contains(sender)) {
+    cut_sites_[sender] = view.shards.at(sender).primary.site;
+  }
   if (reports_.size() < participant_count_) {
     return;
   }
@@ -54,15 +63,41 @@ void CheckpointRound::complete_cut() {
   for (const auto& [shard, report] : reports_) {
     if (cut_.is_stored && report.has_state) {
       send_request(shard);
+      recover_part(shard);
     } else {
+      release_move(shard);
       awaited_epochs_.erase(shard);
     }
   }
   services_.platform.reach_fault_point("checkpoint.cut_completed");
 }
 
+void CheckpointRound::recover_part(ShardId shard) {
+  const View& view = services_.get_view();
+  const auto site = cut_sites_.find(shard);
+  if (!is_cut_complete_ || site == cut_sites_.end() || !view.shards.contains(shard) ||
+      view.shards.at(shard).primary.site == site->second) {
+    return;
+  }
+  recoveries_[shard] = services_.store->recover_part(
+      attempt_.program, cut_sites_.extract(site).mapped(), {shard, cut_.number},
+      [this, shard](const checkpoint::PartReply& reply) {
+        recoveries_.erase(shard);
+        // Otherwise the report of a part that was stored before the move may be on its way.
+        if (reply.part || failed_shards_.contains(shard)) {
+          services_.platform.reach_fault_point(reply.part ? "checkpoint.part_recovered" : "checkpoint.part_lost");
+          std::function{on_recovered_}(shard, {attempt_, cut_.number, reply.part, AppendedField(reply.byte_count)});
+        }
+      });
+}
+
 void CheckpointRound::handle_report(ShardId sender, const PartReport& report) {
-  if (awaited_epochs_.erase(sender) > 0) {
+  if (!report.part && awaited_epochs_.contains(sender)) {
+    failed_shards_.insert(sender);
+    recover_part(sender);
+  }
+  if ((report.part || !recoveries_.contains(sender)) && awaited_epochs_.erase(sender) > 0) {
+    recoveries_.erase(sender);
     has_failed_ |= !report.part;
     parts_[sender] = report.part.value_or(StoredObject());
     part_bytes_ += *report.byte_count;
@@ -84,6 +119,7 @@ void CheckpointRound::handle_view_change() {
   for (const auto& [shard, epoch] : awaited_epochs_) {
     if (view.shards.contains(shard) && view.shards.at(shard).epoch != epoch) {
       send_request(shard);
+      recover_part(shard);
     }
   }
 }
@@ -99,11 +135,15 @@ void CheckpointRound::make_urgent() {
   }
 }
 
+void CheckpointRound::release_move(ShardId shard) {
+  if (is_urgent_ && shard > kCatalogShardCount) {
+    services_.shard.send_message(shard, encode_shard_message(CutRequest{attempt_, cut_}));
+  }
+}
+
 void CheckpointRound::release_moves() {
   for (const auto& [shard, epoch] : awaited_epochs_) {
-    if (is_urgent_ && shard > kCatalogShardCount) {
-      services_.shard.send_message(shard, encode_shard_message(CutRequest{attempt_, cut_}));
-    }
+    release_move(shard);
   }
 }
 

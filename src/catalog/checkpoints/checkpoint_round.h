@@ -7,8 +7,9 @@
 //   3. CutRequest with `is_complete` -> PartReport. Each shard that has a state stores it.
 //
 // Meanwhile, InputsRequest -> InputsReport stores the inputs of the catalog shards that need it. A round is soft state.
-// It fails if a shard's primary changes before the shard has stored its part. So in an *urgent* round, planned moves
-// wait.
+// It fails if a shard's primary crashes before the shard has stored its part, or if it changes before step 2. After
+// that, the former primary stores the part (checkpoint/detached_parts.h). In an *urgent* round, the planned moves that
+// would fail it wait.
 #pragma once
 
 #include "catalog/checkpoints/checkpoint_state.h"
@@ -18,7 +19,8 @@ namespace neap {
 class CheckpointRound {
  public:
   CheckpointRound(const CheckpointServices& services, const AttemptId& attempt, CutId cut,
-                  const ShardCounts& base_counts, bool is_urgent);
+                  const ShardCounts& base_counts, bool is_urgent,
+                  std::function<void(ShardId, const PartReport&)> on_recovered);
 
   /// A round with no cut, which stores only inputs.
   CheckpointRound(const CheckpointServices& services, const AttemptId& attempt, uint64_t number)
@@ -44,6 +46,10 @@ class CheckpointRound {
   CutId get_cut() const { return cut_; }
   TimePoint get_start_time() const { return start_time_; }
   bool is_urgent() const { return is_urgent_; }
+  /// Returns whether the parts are being stored, and have taken long enough for the round to become urgent.
+  bool is_slow() const {
+    return is_cut_complete_ && services_.get_time() - start_time_ >= services_.get_intervals().urgency_delay;
+  }
   bool has_cut() const { return has_cut_; }
   bool has_failed() const { return has_failed_; }
   bool is_finished() const { return is_cut_complete_ && awaited_epochs_.empty(); }
@@ -59,7 +65,10 @@ class CheckpointRound {
 
  private:
   void send_request(ShardId shard);
+  void release_move(ShardId shard);
   void complete_cut();
+  /// Asks the former primary of `shard` for its part, if the shard has moved.
+  void recover_part(ShardId shard);
 
   CheckpointServices services_;
   AttemptId attempt_;
@@ -70,6 +79,10 @@ class CheckpointRound {
   /// The epoch of each awaited shard when it was last asked. A new primary has forgotten the request.
   std::map<ShardId, uint64_t> awaited_epochs_;
   std::map<ShardId, CutReport> reports_;
+  std::map<ShardId, SiteId> cut_sites_;  ///< The primaries that have sent `reports_`, until they are asked.
+  std::map<ShardId, CheckpointStore::Handle> recoveries_;
+  std::set<ShardId> failed_shards_;                               ///< Their present primaries lack the part.
+  std::function<void(ShardId, const PartReport&)> on_recovered_;  ///< It calls handle_report().
   std::set<ShardId> receivers_;
   std::map<ShardId, StoredObject> parts_;
   std::map<ShardId, std::optional<StoredObject>> inputs_;

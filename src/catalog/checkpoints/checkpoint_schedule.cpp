@@ -15,6 +15,8 @@ using std::chrono::milliseconds;
 /// is for the checkpoint itself, and for its retries.
 constexpr uint64_t kMinIntervalPercent = 55;
 constexpr uint64_t kMaxIntervalPercent = 65;
+/// Beside the moves of leaves, a checkpoint may take this many times as long as the previous one.
+constexpr int kDelayedDurationFactor = 6;
 
 /// Returns the age at which a checkpoint must start if it takes half as long again as `last_duration`.
 Duration compute_latest_start_age(Duration loss_bound, Duration last_duration) {
@@ -38,6 +40,8 @@ bool is_large_shard_under_repair(const View& view) {
   });
 }
 
+bool has_competing_copies(const View& view) { return has_leaving_site(view) || is_large_shard_under_repair(view); }
+
 }  // namespace
 
 CheckpointSchedule::CheckpointSchedule(const CheckpointServices& services, const CheckpointState& program_state,
@@ -51,6 +55,9 @@ CheckpointSchedule::CheckpointSchedule(const CheckpointServices& services, const
     set_origin(services.get_time() - std::clamp(age, {}, std::chrono::ceil<milliseconds>(loss_bound)));
     attempt_start_time_ = origin_time_;
     latest_due_time_ = services.get_time() + intervals.first_checkpoint_delay;
+    if (has_competing_copies(services.get_view())) {
+      latest_due_time_ = std::min(latest_due_time_, origin_time_ + loss_bound / 3);  // The last one may have been slow.
+    }
   }
 }
 
@@ -59,6 +66,7 @@ void CheckpointSchedule::set_origin(TimePoint time) {
   origin_time_ = time;
   latest_due_time_ = TimePoint::max();
   retry_delay_ = {};
+  may_be_delayed_ = false;
   state_.attempt.origin_unix_ms = loop.get_unix_time_ms() - (loop.get_time() - time) / milliseconds(1);
   const uint64_t percent =
       kMinIntervalPercent + loop.generate_random() % (kMaxIntervalPercent - kMinIntervalPercent + 1);
@@ -93,6 +101,8 @@ size_t CheckpointSchedule::count_lost_copies() const {
   return max_count;
 }
 
+void CheckpointSchedule::observe_view() { may_be_delayed_ |= has_competing_copies(services_.get_view()); }
+
 bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
   const CheckpointIntervals intervals = services_.get_intervals();
   const TimePoint now = services_.get_time();
@@ -102,9 +112,9 @@ bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
   }
   const Duration loss_bound =
       lost_copy_count > 0 ? intervals.base_loss : intervals.compute_loss_bound(get_elapsed_time(now));
-  const bool may_be_delayed =
-      has_leaving_site(services_.get_view()) || is_large_shard_under_repair(services_.get_view());
-  const double fraction = interval_fraction_ * (may_be_delayed ? parameters::checkpoint_leave_interval_factor : 1);
+  const double fraction =
+      interval_fraction_ *
+      (has_competing_copies(services_.get_view()) ? parameters::checkpoint_leave_interval_factor : 1);
   Duration interval =
       std::min(std::chrono::duration_cast<Duration>(loss_bound * fraction), loss_bound - 2 * last_duration_);
   if (!state_.checkpoint || lost_copy_count > unrepairable_count_ + 1) {
@@ -113,8 +123,12 @@ bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
   if (state_.max_interval_ns > 0) {
     interval = std::min(interval, Duration(state_.max_interval_ns));
   }
-  return now >= std::min(origin_time_ + std::max(interval, compute_min_interval(loss_bound, last_duration_)),
-                         latest_due_time_);
+  Duration min_interval = compute_min_interval(loss_bound, last_duration_);
+  if (may_be_delayed_ && 2 * last_duration_ < loss_bound) {
+    interval = std::min(interval, loss_bound - kDelayedDurationFactor * previous_duration_);
+    min_interval = std::min(min_interval, loss_bound / 3);
+  }
+  return now >= std::min(origin_time_ + std::max(interval, min_interval), latest_due_time_);
 }
 
 bool CheckpointSchedule::is_urgent() const {
@@ -125,7 +139,9 @@ bool CheckpointSchedule::is_urgent() const {
   // Leaves that have taken two copies of a part would fail this round too, after it has loaded the disks.
   const bool is_outrun_by_leaves =
       count_lost_copies() > unrepairable_count_ + 1 && has_leaving_site(services_.get_view());
-  return is_outrun_by_leaves || now - origin_time_ > (has_lost_round ? loss_bound / 3 : loss_bound * 3 / 4) ||
+  const bool is_slowed_by_moves = may_be_delayed_ && previous_duration_ >= services_.get_intervals().urgency_delay;
+  return is_outrun_by_leaves || is_slowed_by_moves ||
+         now - origin_time_ > (has_lost_round ? loss_bound / 3 : loss_bound * 3 / 4) ||
          now - origin_time_ >= compute_latest_start_age(loss_bound, last_duration_);
 }
 

@@ -24,6 +24,8 @@ class CheckpointSchedule {
   /// cost then, unless the two together would exceed the loss bound.
   Duration compute_max_wait(TimePoint absence_time) const;
 
+  /// To be called at each tick.
+  void observe_view();
   /// Makes a checkpoint due now, if the run has progressed.
   void request_checkpoint() { latest_due_time_ = services_.get_time(); }
   void record_attempt_start() { set_origin(services_.get_time()); }
@@ -51,6 +53,7 @@ class CheckpointSchedule {
   Duration previous_duration_{};
   size_t unrepairable_count_ = 0;  ///< The lost copies that remained after the last checkpoint.
   double interval_fraction_ = 0;
+  bool may_be_delayed_ = false;  ///< There has been a leave or a large repair since the last checkpoint.
 };
 
 }  // namespace neap

@@ -82,10 +82,16 @@ void ProgramCheckpointer::handle_tick() {
     return;
   }
   revoke_replaced_manifests();
+  // A checkpoint finds the shards with no state too.
+  if (round_ && round_->has_cut() && !round_->get_cut().is_stored &&
+      std::ranges::any_of(runs_, &RunCheckpointer::is_checkpoint_due)) {
+    end_round();
+  }
   // Another run may be waiting for its turn.
-  if (round_ && std::ranges::any_of(runs_, [this](RunCheckpointer* run) {
-        return (run == round_run_ || run->is_checkpoint_due()) && run->get_schedule().is_urgent();
-      })) {
+  const auto is_urgent = [this](RunCheckpointer* run) {
+    return (run == round_run_ || run->is_checkpoint_due()) && run->get_schedule().is_urgent();
+  };
+  if (round_ && (round_->is_slow() || std::ranges::any_of(runs_, is_urgent))) {
     round_->make_urgent();
   }
   recheck_delayed_move();
@@ -212,7 +218,8 @@ void ProgramCheckpointer::start_due_round() {
 void ProgramCheckpointer::start_round(RunCheckpointer& run, bool is_stored) {
   round_ = std::make_shared<CheckpointRound>(
       services_, run.get_host().get_attempt(), CutId{++state_.last_cut_number, is_stored},
-      run.get_state().attempt.base_counts, is_stored && run.get_schedule().is_urgent());
+      run.get_state().attempt.base_counts, is_stored && run.get_schedule().is_urgent(),
+      [this](ShardId shard, const PartReport& report) { handle_report(shard, report); });
   round_run_ = &run;
   save_state();
   run.begin_round(*round_);

@@ -46,6 +46,7 @@ void RunCheckpointer::handle_attempt_report(ShardId sender, const AttemptReport&
 }
 
 void RunCheckpointer::handle_tick() {
+  schedule_.observe_view();
   if (std::exchange(last_task_count_, host_.get_task_count()) != host_.get_task_count()) {
     progress_time_ = services_.get_time();
   }

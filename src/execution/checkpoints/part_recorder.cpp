@@ -3,6 +3,7 @@
 #include "base/injected_defect.h"
 #include "checkpoint/intervals.h"
 #include "execution/damage_handler.h"
+#include "parameters/transfer.h"
 
 namespace neap {
 namespace {
@@ -16,6 +17,13 @@ constexpr Duration kCaptureTimeout = 2min;
 constexpr uint64_t kMaxRecordedBytes = uint64_t{1} << 30U;
 
 }  // namespace
+
+PartRecorder::~PartRecorder() {
+  if (capture_ && capture_->is_reported && capture_->has_state() && link_.get_last_cut().is_stored &&
+      store_->is_shard_being_copied(link_.get_shard().get_id())) {
+    store_->detach_part(capture_->upload ? std::move(capture_->upload) : make_upload());
+  }
+}
 
 bool PartRecorder::request_cut(CutId cut) {
   if (cut.number <= link_.get_last_cut().number) {
@@ -138,10 +146,13 @@ void PartRecorder::record_envelope(ShardId sender, const AttemptEnvelope& envelo
 
 void PartRecorder::handle_request(const CutRequest& request) {
   if (*request.is_urgent && (capture_ || request.cut.number > link_.get_last_cut().number)) {
-    urgency_timer_.start(CheckpointStore::kMaxMoveDelay, [this] { end_urgency(); });
+    urgency_timer_.start(parameters::max_move_delay, [this] { end_urgency(); });
+    if (!poll_timer_.is_pending()) {
+      poll_timer_.start(CheckpointIntervals(*link_.get_platform().limits).move_pause_delay, [this] { poll_urgency(); });
+    }
     link_.get_platform().reach_fault_point("checkpoint.urgent");
   } else if (!*request.is_urgent && urgency_timer_.is_pending()) {
-    end_urgency();  // The urgent round has failed.
+    end_urgency();  // The urgent round has failed, or needs no part from this shard.
   }
   if (!request_cut(request.cut)) {
     return;
@@ -155,6 +166,9 @@ void PartRecorder::handle_request(const CutRequest& request) {
     capture_->is_complete = true;
     expiry_timer_.cancel();
     start_upload();
+    if (urgency_timer_.is_pending()) {
+      link_.get_shard().call_when_saved([] {});  // The batch lets the shard move.
+    }
   } else {
     schedule_report({});
   }
@@ -169,38 +183,51 @@ void PartRecorder::schedule_report(Duration delay) {
     CutReport report{link_.get_id(), link_.get_last_cut().number, capture_->counts, capture_->has_state()};
     report.counts.received_count += capture_->message_count;
     link_.send_to_catalog(report);
+    link_.get_shard().call_when_saved([this, capture = std::weak_ptr(capture_)] {
+      if (!capture.expired()) {
+        capture_->is_reported = true;
+      }
+    });
   });
 }
 
-void PartRecorder::start_upload() {
-  if (!capture_ || !capture_->is_complete || capture_->upload) {
-    return;
-  }
-  if (!capture_->is_flush_saved && !store_->is_shard_being_copied(link_.get_shard().get_id())) {
-    flush_poll_timer_.start(CheckpointIntervals(*link_.get_platform().limits).tick_interval,
-                            [this] { start_upload(); });
-    return;
-  }
+std::unique_ptr<checkpoint::PartUpload> PartRecorder::make_upload() {
   NEAP_ASSERT(!capture_->unconfirmed_position);
   CheckpointPart part = std::exchange(capture_->part, {});
   part.info = link_.get_info();
   part.site_filter = link_.get_site_filter();
-  const Message contents = encode(part);
-  capture_->part_bytes = contents.get_byte_count();
-  capture_->upload = store_->store_object(link_.get_id().program, contents, {link_.get_last_cut().number},
-                                          {link_.get_shard().get_id(), key_prefix_ + kBodyKeyByte},
-                                          {[this] { return urgency_timer_.is_pending(); }},
-                                          [this, contents](std::optional<StoredObject> object) {
-                                            if (!object && !contents.is_intact()) {
-                                              repair_value(link_, "a checkpoint");
-                                            }
-                                            end_capture(std::move(object));
-                                          });
-  link_.get_platform().reach_fault_point("checkpoint.upload_started");
+  auto upload = std::make_unique<checkpoint::PartUpload>();
+  upload->program = link_.get_id().program;
+  upload->number = link_.get_last_cut().number;
+  upload->replica_range.shard = link_.get_shard().get_id();
+  upload->replica_range.key_prefix = key_prefix_ + kBodyKeyByte;
+  upload->contents = encode(part);
+  upload->is_complete = capture_->is_complete;
+  upload->is_urgent = urgency_timer_.is_pending();
+  return upload;
+}
+
+void PartRecorder::start_upload() {
+  if (!capture_ || !capture_->is_complete) {
+    return;
+  }
+  const bool is_urgent = urgency_timer_.is_pending();
+  if (capture_->upload) {
+    capture_->upload->is_urgent = is_urgent;
+  } else if (capture_->is_flush_saved || (is_urgent && store_->is_shard_being_copied(link_.get_shard().get_id()))) {
+    capture_->upload = make_upload();
+    capture_->upload->on_end = [this](std::optional<StoredObject> object) {
+      if (!object && !capture_->upload->contents.is_intact()) {
+        repair_value(link_, "a checkpoint");
+      }
+      end_capture(std::move(object));
+    };
+    store_->start_upload(*capture_->upload);
+  }
 }
 
 void PartRecorder::end_capture(std::optional<StoredObject> object) {
-  const AppendedField part_bytes(capture_->part_bytes);
+  const AppendedField part_bytes(uint64_t{capture_->upload ? capture_->upload->contents.get_byte_count() : 0});
   if (std::exchange(capture_, nullptr)->is_requested) {
     link_.send_to_catalog(PartReport{link_.get_id(), link_.get_last_cut().number, std::move(object), part_bytes});
   }
@@ -212,12 +239,24 @@ void PartRecorder::end_capture(std::optional<StoredObject> object) {
 }
 
 bool PartRecorder::is_delaying_move() const {
-  return urgency_timer_.is_pending() && (due_cut_ || (capture_ && capture_->has_state())) &&
+  return urgency_timer_.is_pending() && (due_cut_ || (capture_ && !capture_->is_complete)) &&
          store_->may_delay_move(link_.get_shard().get_id());
+}
+
+void PartRecorder::poll_urgency() {
+  poll_timer_.start(CheckpointIntervals(*link_.get_platform().limits).tick_interval, [this] { poll_urgency(); });
+  start_upload();
+  const bool awaits_link = due_cut_ || (capture_ && (capture_->upload || !capture_->is_flush_saved));
+  move_pause_ = awaits_link ? store_->pause_moves() : nullptr;
 }
 
 void PartRecorder::end_urgency() {
   urgency_timer_.cancel();
+  poll_timer_.cancel();
+  move_pause_.reset();
+  if (capture_ && capture_->upload) {
+    capture_->upload->is_urgent = false;
+  }
   link_.get_shard().call_when_saved([] {});  // The batch lets the shard move.
 }
 

@@ -73,6 +73,27 @@ TEST_F(TransferBudgetTest, AnUnansweredRequestDelaysOnlyItsOwnPeerAndClass) {
   EXPECT_THAT(started_ids, ElementsAre(0, 2, 3, 1));
 }
 
+TEST_F(TransferBudgetTest, APauseDelaysOnlyThePausableClassesUntilItsLastHandleIsGone) {
+  std::vector pauses{scheduler.pause_moves(kIncoming), scheduler.pause_moves(kIncoming)};
+  const std::vector requests{schedule_request(0, kLeaveCopy, 1), schedule_request(1, kPausableCopy, 1),
+                             schedule_request(2, kBackgroundCopy, 1), schedule_request(3, kReplica, 1)};
+  pauses.pop_back();
+  simulator.run_for(10s);
+  EXPECT_THAT(started_ids, ElementsAre(2, 3));
+  pauses = {scheduler.pause_moves(kOutgoing)};
+  simulator.run_for(10ms);
+  EXPECT_THAT(started_ids, ElementsAre(2, 3, 0, 1));
+}
+
+TEST_F(TransferBudgetTest, AnEndlessPauseDelaysAMoveFor40Seconds) {
+  const MovePause pause = scheduler.pause_moves(kIncoming);
+  const PendingSend request = schedule_request(0, kLeaveCopy, 1);
+  simulator.run_for(39s);
+  EXPECT_THAT(started_ids, ElementsAre());
+  simulator.run_for(2s);
+  EXPECT_THAT(started_ids, ElementsAre(0));
+}
+
 /// Endless flows of blocks over the simulated network.
 class TransferShareTest : public testing::Test {
  protected:
