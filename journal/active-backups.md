@@ -127,3 +127,27 @@ speeds were first published. But its speeds are constant and differ by 2 times, 
 | Let plans prefer a border between a primary and its backup | Fewer bytes of log |
 
 If the first three remove the waiting, the gain that remains is small: the daemons and the kernel took 0.27 s for each sequential second and execution, against 0.31 s.
+
+## Priorities, and a ring that holds still
+
+The first three of those steps are built. The eighth here has the [fast calibration](night-waiting.md), with `max_backup_lag=1s` and `urgent_backup_age=500ms` for its stride, and seeds 61 and 62.
+
+- A task is logged with its priority. The backup repeats backfill only on the workers that its own backfill would get, and a repetition that does not lag pauses for the backup's own critical tasks.
+- The lag limit stops only the attempts that have at least an equal share of it.
+- Adjacent speed classes count as equal, and a change by one class must last for a minute. A newcomer adopts no large shard.
+
+| Eighth | Makespan, s | Largest three ended, s | Catch-ups, GB | Throttled, % |
+|---|---|---|---|---|
+| Before, but with the rules for adjacent classes and newcomers | 244; 271 | 233, 228, 220; 244, 237, 238 | 20; 21 | 5.4; 4.7 |
+| With priorities, the limit for each attempt and the minute | 249; 273 | 204, 189, 185; 236, 216, 200 | 15; 18 | 6.2; 6.2 |
+| With [preemption and the order by slack](night-order.md), and pausing repetitions | 224; 249 | 216, 213, 201; 237, 235, 234 | 17; 19 | 7.7; 7.4 |
+| Two runs, in that build | 212; 242 | 185, 201, 191; 233, 214, 211 | 11; 15 | 0.1; 0.2 |
+
+**Small forecasts no longer overtake the largest, but active backups still take 3 to 6% longer than two runs.** The priorities alone moved the tail to the tenth forecast. The last two rows also have a later calibration.
+
+What remains is the throttled time. A site and its primary share that site's cores, so a fast site between two slower ones must idle. The simulated speeds are constant and differ by up to 1.4 times, which a ring that tolerates one class
+does not sort. The simulation has no noisy speeds, so it cannot show how much of the full night's 338 GB of catch-ups is gone. That needs a run on separate machines.
+
+The two gaps in [verification](active-backup-verification.md) and in P4 are still open, so two runs stay the default.
+
+The fault simulation found that a replay which ended with a failure sent no report. A halt of the attempt then waited until a client asked for details, which took ten minutes in seed 41000000014.

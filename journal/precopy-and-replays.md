@@ -82,4 +82,5 @@ Not landed:
 | The new backup reads a shard from the leaving backup instead of the primary, so that a leave takes the time of the leaver's own bytes | With 10 holders of 256 MiB among 60 and 64 sites, the worst leave took 1.9 and 2.5 times its allowance, against 1.3 and 2.8, and 11 of 20 holders were late instead of 8. Leavers sent up to 3.7 times what they held, in checkpoint files and to targets that then left too |
 | A leaver runs on during precopies | Not built. Its workers take up to 0.25 s to end, which leaves 0.25 s of the 0.5 s, or three tiles |
 
-So a leave still stalls a member for the time of the leaver's tiles on its link. In a drain that nobody announced, a copy's target may leave too, and no allowance holds for every leave.
+So a leave still stalls a member for the time of the leaver's tiles on its link. In a drain that nobody announced, a copy's target may leave too. The disabled simulation in which 200 of 420 sites
+leave had a worst leave of 3.1 times its allowance in one run, before the prefetch was fixed. Its ten holders of 512 MiB took 7 to 30 s, and all but two of the other 190 sites at most 2 s.
