@@ -68,7 +68,7 @@ TEST_F(DiskTest, DetectsATruncatedFile) {
 }
 
 TEST_F(DiskTest, RefusesAnotherFormatVersion) {
-  expect_damage_detected(fmt::format("version{}", kDiskFormatVersion), "version0", "disk format version 0");
+  expect_damage_detected(fmt::format("version{}", kDiskFormatVersion), "version00", "disk format version 0");
 }
 
 TEST_F(DiskTest, MapGrowsForTheLargestValues) {
