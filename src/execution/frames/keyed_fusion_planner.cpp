@@ -213,7 +213,9 @@ void KeyedFusionPlanner::record_result(const Frame& frame, const TaskResult& res
     microthread.is_chain = std::ranges::count_if(result.keyed_tokens, [&header](const KeyedToken& token) {
                              return token.anchor == header.anchor && token.spec.microthread == header.spec.microthread;
                            }) >= header.spec.slot_count;
-  } else if ((microthread.fused_call_count += result.get_call_count()) > kRecoveryRatio * microthread.required_length) {
+  } else if (microthread.fused_call_count < kRecoveryRatio * microthread.required_length) {
+    microthread.fused_call_count += result.get_call_count();
+  } else {
     microthread.required_length = std::max<uint64_t>(microthread.required_length / 2, kMinSeriesLength);
     microthread.fused_call_count = 0;
   }
