@@ -26,7 +26,11 @@ class PaddingExecutor final : public ModelledExecutor {
 
  private:
   void shrink_inputs(Task& task) override {
-    if (!task.items.empty() && !task.slots.empty()) {
+    if (spec_.hot_items) {
+      if (task.items.size() == 1) {
+        step_counts_[task.id] = spec_.hot_items->padding_steps;
+      }
+    } else if (!task.items.empty() && !task.slots.empty()) {
       step_counts_[task.id] = spec_.stencil.value().padding_steps;
     } else if (!task.items.empty() && task.items.front().access.mode == AccessMode::kRead) {
       // The leaf's own duration class is in its encoded arguments, so this draws another with the same distribution.

@@ -43,15 +43,16 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.option_defaults()->always_capture_default();
   bench::Options& benchmark = options.night.benchmark;
   app.add_option("WORKLOAD", benchmark.workload, "As for neap bench")
-      ->check(CLI::IsMember({"night", "member", "join-storm", "drain", "churn"}))
+      ->check(CLI::IsMember({"night", "member", "join-storm", "drain", "churn", "hot-items"}))
       ->each([&options, &benchmark](const std::string& workload) {
         if (workload != "night" && workload != "member") {
           benchmark.worker_count = 1;
           benchmark.time_scale.reset();
+          benchmark.variant = workload == "hot-items" ? "accumulate" : benchmark.variant;
           options.night.machine = kStormMachine;
         }
       });
-  app.add_option("--duration", benchmark.duration_s, "join-storm, drain, churn: seconds at efficiency 1")
+  app.add_option("--duration", benchmark.duration_s, "join-storm, drain, churn, hot-items: seconds at efficiency 1")
       ->check(CLI::PositiveNumber);
   app.add_option("--task-ms", benchmark.task_ms, "The same: mean task duration")->check(CLI::Range(1.0, 1e4));
   app.add_option("--data-mib", benchmark.data_mib, "join-storm, churn: size of the mesh")->check(CLI::PositiveNumber);
