@@ -9,9 +9,8 @@ is left, and reruns do not explain the rate. The original check still fails on a
 **Cause** (by reading). Nearly each task moves an item or changes its permission, and each such step is several messages, each of which is saved on
 two sites before it is sent. An owner serves requests in order of arrival, so it seldom runs two local tasks for one move. Changing that is tuning.
 
-**Workaround.** Use `update` or accumulations, which do not move the item.
+That was half of it. The round's barrier also read 200 items, one round trip after another.
 
-**Status.** Open.
+**Status.** Fixed in 0.8.0, by referrals and by reading ahead: see [contended-items.md](../contended-items.md). The original check takes 7.4 s instead of 63 s.
 
-**Test.** `Transactions.ContendedPrivateItemsCauseFewRerunsAndTimeouts` bounds the reruns. `ContendedPrivateItemsRunAtATenthOfTheWorkersRate`
-is an expected failure.
+**Test.** `Transactions.ContendedPrivateItemsCauseFewRerunsAndTimeouts` bounds the reruns, and `ContendedPrivateItemsRunAtATenthOfTheWorkersRate` the time.

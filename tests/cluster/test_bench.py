@@ -115,6 +115,12 @@ def test_wrong_answer_is_not_correct():
     assert run_bench("stencil", "--sites=2", "--tasks=32", "--module", module, expected_exit_code=1)["errors"] == []
 
 
+@pytest.mark.parametrize("variant", ["tile-write", "named-accumulate", "named-update"])
+def test_hot_items_with_tiles(variant):
+    report = run_bench("hot-items", "--sites=3", "--task-ms=0.5", "--tasks=480", "--variant", variant)
+    assert report["correct"] and report["sizes"]["update_count"] == 480
+
+
 def test_hot_items_variants(tmp_path):
     variants = ("accumulate", "write-range", "update", "write")
     reports = [
