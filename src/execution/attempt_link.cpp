@@ -16,6 +16,8 @@ constexpr char kCountsKeyByte = 'c';
 constexpr Duration kMinPassiveDelay = 200us;
 constexpr Duration kFinalReportDelay = 1ms;
 constexpr int kProgressAgeDivisor = 8;
+/// Bounds what passive_delay_per_site adds to the run time of a short program.
+constexpr int kBarrierAgeDivisor = 8;
 
 }  // namespace
 
@@ -226,14 +228,23 @@ bool AttemptLink::is_throttled() {
 
 void AttemptLink::schedule_report(bool is_passive, size_t frame_count) {
   if (!is_passive) {
-    passive_timer_.cancel();
-  } else if (const Duration run_time(counts_.totals.run_time_ns); frame_count == 0 && run_time >= final_run_time_) {
+    return passive_timer_.cancel();
+  }
+  // At a barrier all shards are passive, and the reports of a thousand would stall the coordinator's site.
+  const auto compute_barrier_delay = [this] {
+    const SiteInfo* site = membership_.get_view().find_site(get_local_site());
+    const float site_count = get_peak_core_share() / static_cast<float>(std::max(site ? site->worker_count : 0U, 1U));
+    return std::min(parameters::passive_delay_per_site * static_cast<int64_t>(site_count),
+                    get_age() / kBarrierAgeDivisor);
+  };
+  if (const Duration run_time(counts_.totals.run_time_ns); frame_count == 0 && run_time >= final_run_time_) {
     final_run_time_ = 4 * run_time;  // So the number of such reports is logarithmic.
-    passive_timer_.start(kFinalReportDelay, [this] { report_if_empty(); });
+    passive_timer_.start(std::max(kFinalReportDelay, compute_barrier_delay()), [this] { report_if_empty(); });
   } else if (!passive_timer_.is_pending()) {
     const Duration delay = (loop_.get_time() - start_time_) / parameters::passive_delay_divisor;
-    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, parameters::max_passive_delay),
-                         [this] { report_if_empty(); });
+    passive_timer_.start(
+        std::max(std::clamp(delay, kMinPassiveDelay, parameters::max_passive_delay), compute_barrier_delay()),
+        [this] { report_if_empty(); });
   }
 }
 

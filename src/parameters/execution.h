@@ -9,6 +9,8 @@ namespace neap::parameters {
 NEAP_PARAMETER(int, passive_delay_divisor, 64, 16, 256);
 /// Bounds that delay.
 NEAP_PARAMETER(Duration, max_passive_delay, 100ms, 1ms, 400ms);
+/// The least such delay, for each site that the attempt has kept busy: about the coordinator's time for one report.
+NEAP_PARAMETER(Duration, passive_delay_per_site, 300us, 0us, 2ms);
 /// The interval between a shard's first progress reports in a small pool.
 NEAP_PARAMETER(Duration, min_progress_interval, 250ms, 50ms, 1s);
 /// Bounds the rate at which a coordinator gets the reports of a large pool.
