@@ -40,6 +40,9 @@ namespace {
 constexpr size_t kMaxFilledBytes = 64U << 20U;
 constexpr size_t kHugePageBytes = 2U << 20U;
 constexpr size_t kMaxSpareBlockBytes = 4 * kHugePageBytes;
+/// The scratch copy of an item has up to the second size. The first leaves room for glibc's header.
+constexpr size_t kMinMappedBytes = 31U << 20U;
+constexpr size_t kMaxKeptBytes = 64U << 20U;
 constexpr size_t kDefaultAlignment = alignof(std::max_align_t);
 
 bool is_static_block(const void* block) {
@@ -50,7 +53,20 @@ bool is_static_block(const void* block) {
 /// the next task.
 thread_local constinit void* spare_huge_block = nullptr;
 
+/// glibc maps a block of 32 MiB or more anew for each task, and M_MMAP_THRESHOLD cannot be higher. This takes it from
+/// the heap, which keeps its pages.
+void* allocate_from_heap(size_t size) {
+  constexpr int kDefaultMaxMappingCount = 65536;
+  ::mallopt(M_MMAP_MAX, 0);
+  void* block = __libc_malloc(size);
+  ::mallopt(M_MMAP_MAX, kDefaultMaxMappingCount);
+  return block;
+}
+
 void* allocate_from_glibc(size_t size, size_t alignment) {
+  if (size >= kMinMappedBytes && size <= kMaxKeptBytes && alignment <= kDefaultAlignment) {
+    return allocate_from_heap(size);
+  }
   if (alignment == kHugePageBytes && ::malloc_usable_size(spare_huge_block) >= std::max<size_t>(size, 1)) {
     return std::exchange(spare_huge_block, nullptr);
   }
