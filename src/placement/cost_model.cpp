@@ -46,7 +46,7 @@ CostModel::CostModel(const Snapshot& snapshot, const Parameters& parameters)
   token_latency_s_ = parameters.token_delay_factor * (save_time_s + snapshot.round_trip_s / 2);
   waste_weight_ = std::lerp(kMinWasteWeight, 1.0, std::min(2 * snapshot.contention, 1.0));
   // Independent anchors gain nothing by a target, unless other collections keep their sites busy.
-  if ((snapshot.is_coupled || snapshot.contention > 0) && snapshot.pool_load_s > 0) {
+  if ((snapshot.is_coupled || snapshot.foreign_fraction > 0) && snapshot.pool_load_s > 0) {
     const double site_count = snapshot.remaining_fraction * total_work_s_ / total_capacity_ / snapshot.pool_load_s *
                               static_cast<double>(snapshot.sites.size());
     target_time_s_ = snapshot.pool_load_s * std::pow(site_count, -parameters.lead_exponent);

@@ -78,9 +78,9 @@ class Planner {
   bool is_clearly_lower(double cost, double moved_work_s, size_t part_count) const {
     double min_gain = parameters_.min_relative_gain * model_.get_waste_weight();
     if (!snapshot_.is_coupled || std::max(old_part_count_, part_count) == 1) {
-      min_gain += kMinBackfillGain * std::max(2 * snapshot_.contention - 1, 0.0);
+      min_gain += kMinBackfillGain * std::max(2 * snapshot_.foreign_fraction - 1, 0.0);
     } else if (old_part_count_ > 1) {
-      min_gain += kMinSpanningGain * std::min(2 * snapshot_.contention, 1.0);
+      min_gain += kMinSpanningGain * std::min(2 * snapshot_.foreign_fraction, 1.0);
     }
     return add_uncertainty(cost, moved_work_s) * (1 + min_gain) < old_cost_;
   }

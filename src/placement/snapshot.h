@@ -56,7 +56,9 @@ struct Snapshot {
   double settled_s = 0;          ///< For how long the collection has run since it was last moved or stalled.
   double pool_load_s = 0;        ///< The mean load of a sample of the pool's sites.
   double contention = 0;         ///< The fraction of the sites' work that belongs to other collections.
-  double crash_rate = 0;         ///< Of one site, for each second.
+  /// The same, without the collection's own anchors outside the snapshot, as independent ones on other sites are.
+  double foreign_fraction = 0;
+  double crash_rate = 0;  ///< Of one site, for each second.
   double round_trip_s = 0;
   /// For each site, its round trip to the office in which the collection should run, or 0 if it is there. Empty if all
   /// are.

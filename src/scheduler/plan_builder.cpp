@@ -33,9 +33,15 @@ PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Partici
     collection_work_s_ += static_cast<float>(anchor.work_s);
   }
   double other_work_s = 0;
+  double foreign_work_s = 0;
   double mean_load_s = 0;
   for (const placement::Site& site : snapshot_.sites) {
     other_work_s += site.load_s * site.get_capacity();
+    double foreign_load_s = 0;
+    for (const placement::PartLoad& part : site.part_loads) {
+      foreign_load_s += part.collection_hash != request.collection.get_hash() ? part.load_s : 0;
+    }
+    foreign_work_s += std::min(foreign_load_s, site.load_s) * site.get_capacity();
     mean_load_s += site.load_s / static_cast<double>(snapshot_.sites.size());
   }
   for (placement::Site& site : snapshot_.sites) {
@@ -44,7 +50,8 @@ PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Partici
   }
   snapshot_.contention =
       other_work_s > 0 ? other_work_s / (other_work_s + snapshot_.remaining_fraction * collection_work_s_) : 0;
-  if (const double min_fraction = kMinSpanningFraction * snapshot_.contention;
+  snapshot_.foreign_fraction = other_work_s > 0 ? snapshot_.contention * foreign_work_s / other_work_s : 0;
+  if (const double min_fraction = kMinSpanningFraction * snapshot_.foreign_fraction;
       request.is_spanning && snapshot_.remaining_fraction < min_fraction) {
     // The number of rounds that remain stays the same.
     snapshot_.total_round_count *= std::exchange(snapshot_.remaining_fraction, min_fraction) / min_fraction;

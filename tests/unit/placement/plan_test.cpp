@@ -148,7 +148,7 @@ TEST_F(PlanTest, BackfillThatMeetsItsTargetMovesOnlyToASiteWithNone) {
 
 TEST_F(PlanTest, AWholeCollectionAmongOthersMovesOnlyForALargeImbalance) {
   make_grid(2, 2);
-  snapshot_.contention = 1;
+  snapshot_.contention = snapshot_.foreign_fraction = 1;
   snapshot_.sites[0].load_s = 1;
   snapshot_.sites[1].load_s = 0.75;
   EXPECT_EQ(apply_plan(), Reason::kBalanced);
