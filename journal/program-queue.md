@@ -48,3 +48,18 @@ So 600 programs take **1.3 to 1.5** times as long as 60, and 6,000 take **6** ti
 The fixed cost of a program, which no queue changes. With 6,000, each took 260 messages, 30 ms of the servers' daemons including its submission, 14 ms of the desktops' daemons, and 9 ms of
 further task time, in which new worker processes start. The target allows about 14 ms on these five cores. The servers' profile is now flat, with 42% in the kernel. The likely parts are the
 archive and the third copy of the result, the required audit on a second site with its own process, and the end's broadcast. They were not measured separately.
+
+## Where a small program's messages go
+
+Simulated, 600 programs of two tasks on the same seven sites, counted with `MessageCensus` and with the change below. Messages for each program:
+
+| | Submission | Run and end |
+|---|---|---|
+| Audits and retries | 0 | 53 |
+| Checkpoint service, mostly the archive of the module | 38 | 15 |
+| Log segments and receipts | 17 | 32 |
+| Channel segments and receipts | 3 | 24 |
+| Raft and views | 6 | 7 |
+
+**Sending a program's end only to the shards with its inputs failed.** On one host, 600 programs sent 157,000 messages against 146,000 to 148,000, and took 43 s against 37 to 41 s, on three loaded cores. It was not kept.
+No part is over a quarter. The targets need programs of one module to share its archive and its required audits, and the second would weaken what an audit promises for each program.

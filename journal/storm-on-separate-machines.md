@@ -4,3 +4,51 @@
 
 `join-storm` reached 47% on 1,000 sites at 0.7.0, before the benchmark printed where the time goes. One host cannot give hundreds of sites a core each. Which of daemons, kernel,
 tokens and missing frames takes the other half? About 500 one-core sites should show it. The same machines give the first figures of `hot-items` at 300 writers since 0.1.0.
+
+## Where the time went
+
+Separate machines, commit 5efb2ba2: 504 one-core sites on 63 virtual machines, `--duration 40 --crash-interval 10`, one run. It took 64.8 s against a limit of 40.3 s, with right answers.
+
+| CPU time of the cores online | Until the last join | Afterwards | Whole run |
+|---|---|---|---|
+| Sequential work | 58.6% | 43.6% | **47.9%** |
+| Further worker time | 5.1% | 3.8% | 4.2% |
+| Daemons | 16.5% | 11.7% | 13.2% |
+| Other kernel time | 15.8% | 11.2% | 12.6% |
+| Hypervisor | 10.9% | 6.2% | 7.7% |
+| Idle | 0% | 23.4% | 14.4% |
+
+The first commit of a newcomer had a p95 of 1.36 s. The longest gap in commits was 2.6 s after a kill and 9.0 s after a freeze; the failovers themselves took up to 0.3 s and 2.3 s.
+Each sequential second cost 876 messages and 16.8 MB. Of the 191 GB, about 85 were fetches of the mesh, 41 chunks for each site, and 79 were the log.
+
+**The roofline** is an estimate from that run: about 130 µs for each end of a message, and 8 ns for each end of a byte. With one remote token for each tile task, no idle core and the hypervisor's share, it is about **67%** on these machines.
+So 75% needs cheaper messages or longer tasks than the benchmark's 10 ms, and not only a better schedule.
+
+## Causes
+
+They were found with `simulate_night join-storm`, whose costs are fitted to that run.
+
+1. **The frames that create tiles lay under the tree.** Each site ran its newest frames first, so the stencil began at about half of the run, and then had no tree to fill its waits. They now overtake long leaves, and a thief gets the shallowest subtrees.
+2. **A step that read a chunk of the mesh was not logged,** since the chunk exceeded the log's input budget, so its whole tile went to the backup. Such inputs now count as recurring, and stay for 10 s.
+3. **A site was blamed for its own daemon.** A burst of transfers starved the only worker. That suspended healthy sites, and gave tiles run times of 1.6 s, which blocked all plans of their collection.
+
+## Results
+
+Simulated, 252 sites, `--duration 25 --crash-interval 10`. One run each; the unchanged code gave 51% with `--duration 30`, so its stalls depend much on the course of a run.
+
+| | Efficiency | Messages; MB for each sequential second | Kept |
+|---|---|---|---|
+| Before | 42.9% | 870; 26.7 | |
+| The three causes removed (two seeds) | 51.4%, 51.7% | 801 | Yes |
+| And fewer probes of paths, earlier connections for channels, and frames placed by their reads (two seeds) | **54.3%, 53.2%** | 735, 773; 20.0, 20.7 | Yes |
+| Tokens delayed by up to 48 ms, and receipts by 200 ms | +0.6 points | -6% of the messages | No |
+| No plan that scatters a part | -0.5 points | | No |
+| A Bloom filter of the thief's chunks, so that a steal weighs its fetch | +1 point, which is within the noise | -6% of the bytes | No |
+| The stack of spawned frames sorted by depth (80 sites) | -4 points | | No: it buried the tiles' creation again |
+
+Fetches of the mesh are still 9 MB of the 20, since plans give each shard about 12 chunks in turn, and the last steals of leaves fetch one each. A tile task sends 2.5 remote tokens, where square parts would send one.
+
+## The newcomer that never committed
+
+In the full night, the newcomer whose first commit came after 160 s and the one that never committed were one site, since the report counts until the end of the run. It joined 0.4 s after a kill, and adopted the
+promoted shard. Its swap into the primary's role waited for replays of 47 to 56 s, of programs with late deadlines.
