@@ -38,7 +38,8 @@ The simulation in which 200 of 420 sites leave unannounced in 30 s now passes: t
 ## Drains that nobody announced
 
 If the servers take over when a share f of the desktops remains, a replica is copied 1 + ln(1/f) times. The target of 4 times the state would need f above 0.7. But a drain of 200 of 420 looks
-the same until it stops, and it would end with half of the working sites' backups on five servers. So a drain is evident only from f = 0.5 (`drain_evidence_share`). Lower values were not measured.
+the same until it stops, and it would end with half of the working sites' backups on five servers. So a drain is evident only from f = 0.5 (`drain_evidence_share`). The simulated drain of 40 desktops
+sends 4.43 times the state with that value, 4.12 with 0.4, and 3.75 with 0.3 (one run each). The value was left, since the night's drain of 200 of 420 would be evident for its last 74 leaves with 0.3.
 
 ## Suspension
 
