@@ -72,6 +72,27 @@ the end, and every second task copied its state into the item. It now takes the 
 Of the remaining 6%, 4 points are the halo between its two strips, which the sequential program also computes but does not count. One round of the night's smallest members is longer than `task_ms`, so a batch gives
 its whole members tasks of six times that, or two to three rounds. That factor was not measured by itself.
 
+## With the scheduler's changes, and a mistake
+
+[Ordering and preemption](night-order.md) landed in the same hour, with one tile for the smallest members. They removed most parallel loops and much of the idle time that longer tasks had saved above. Two more eighths ran on the same
+**separate machines**, once each. The second adds two rounds for all tiles, several for whole members, and the two small changes of [worker-cycles.md](worker-cycles.md).
+
+| | Two rounds for the nine largest | And for all others |
+|---|---|---|
+| Makespan; efficiency | 335.5 s; 33.9% | 333.3 s; 33.1% |
+| For each sequential second: tasks; messages; CPU time of workers | 30; 161; 1.204 | 23; 166; 1.243 |
+| System time of all machines | 3,787 s | 4,307 s |
+| Task time of forecasts 1 to 9, whose tiling is the same | 25,610 s | 25,240 s |
+| 10 to 28, with tall tiles | 9,687 s | 10,206 s |
+| 29 to 43, with one tile of over 1.5 million cells | 3,242 s | 3,476 s |
+| 44 to 60, with a smaller one | 2,667 s | 2,382 s |
+
+**So the makespan was level, and the efficiency slightly lower.** The last three rows showed a mistake. The middle state of a task has room for 22 bytes a cell, and glibc maps a block of 32 MiB or more anew each time, whatever its threshold.
+So the larger whole members, and probably the tallest tiles, faulted their scratch memory in with every task. My profiles had all used smaller tiles. A worker now keeps blocks of up to 64 MiB in its heap. On one host, a run with
+2.1 million cells then had 36,000 page faults instead of 88,000.
+
+The whole members below that size took 11% less time. The comparison was not repeated after the fix, so it is not known whether two rounds pay for the tall tiles under the new scheduler. `rounds_per_exchange = 1` undoes them.
+
 ## Checks
 
 The flood's cluster tests of tiling, inputs, split forecasts, cycles and warm starts passed with two rounds forced for every scenario. They compare each file with the sequential program's. The tests of races, of divided

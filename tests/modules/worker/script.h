@@ -49,6 +49,7 @@ enum class Operation : uint32_t {
   kReadClock,
   kOverwriteMemory,  ///< Sets `size` bytes at the address `value` to `slot_count`.
   kLeakMemory,
+  kUseMemory,  ///< Allocates, fills and frees `size` bytes.
 };
 
 struct Step {

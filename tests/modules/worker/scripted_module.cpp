@@ -120,6 +120,12 @@ class Interpreter {
         std::fill_n(leaked_block, step.size, 1);
         break;
       }
+      case Operation::kUseMemory: {
+        char* volatile block = new char[step.size];
+        std::fill_n(block, step.size, 1);
+        delete[] block;
+        break;
+      }
       case Operation::kPrint:
         std::printf("printed %g\n", 0.5);
         std::fprintf(stderr, "printed %d\n", 2);

@@ -10,6 +10,7 @@
 
 #include "executor_fixture.h"
 #include "task/task_priority.h"
+#include "worker/pool/child_process.h"
 #include "worker/pool/report_collector.h"
 
 namespace neap {
@@ -308,6 +309,16 @@ TEST_F(WorkerPoolTest, MemoryThatEarlierTasksHaveLeakedFailsNoTask) {
     pids.insert(get_outputs(result).at(0));
   }
   EXPECT_GT(pids.size(), 1);
+}
+
+TEST_F(WorkerPoolTest, ScratchMemoryOfTheSizeOfAnItemStaysInTheWorker) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "a sanitizer replaces the allocator";
+#endif
+  constexpr size_t kScratchBytes = 48U << 20U;
+  start_pool();
+  const pid_t pid = std::stoi(get_outputs(run_script({{kUseMemory, {}, kScratchBytes}, {kEmitProcessId}})).at(0));
+  EXPECT_GT(measure_process_memory(pid), kScratchBytes);
 }
 
 TEST_F(WorkerPoolTest, OffersBackTheTasksBehindAnUnexpectedlyLongOne) {
