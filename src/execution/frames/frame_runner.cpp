@@ -592,8 +592,8 @@ absl::flat_hash_set<ItemId> FrameRunner::list_running_anchors() const {
   for (const auto& [id, run] : runs_) {
     if (run.frame.header.kind == FrameKind::kKeyed && run.stage != Stage::kRunnable) {
       anchors.insert(run.frame.header.anchor);
-      for (const Frame* sibling : run.followers) {
-        anchors.insert(sibling->header.anchor);
+      for (const FusedFrame& frame : run.fusion.keyed_frames) {
+        anchors.insert(frame.anchor);
       }
     }
   }

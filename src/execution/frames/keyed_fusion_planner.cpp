@@ -1,6 +1,7 @@
 #include "execution/frames/keyed_fusion_planner.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "parameters/execution.h"
 #include "task/keyed_frames.h"
@@ -14,6 +15,8 @@ constexpr uint64_t kRecoveryRatio = 16;
 /// Planning and committing a task are one step of the event loop each.
 constexpr size_t kMaxFrameCount = 256;
 constexpr uint32_t kMaxCallCount = 4096;
+/// A task gets idle anchors only as far as it has time for this many steps on all of its anchors.
+constexpr int kMinStepCount = 4;
 constexpr size_t kMaxWaitingFrameCountPerAnchor = 4;
 constexpr uint64_t kMaxDepthOffset = 1U << 30U;
 /// Of the tokens and the anchors. Each anchor has an old and a new value until the commit.
@@ -100,6 +103,15 @@ Duration KeyedFusionPlanner::estimate_call_time(const Frame& frame) const {
              : microthreads_[frame.header.spec.microthread].call_time;
 }
 
+size_t KeyedFusionPlanner::get_max_anchor_count(uint32_t worker_count) const {
+  const size_t step_task_count = worker_count > 1 ? worker_count * parameters::fused_task_count_per_step : 1;
+  return std::min(1 + (graph_.get_anchors().get_live_count() - 1) / step_task_count, kMaxFrameCount);
+}
+
+size_t KeyedFusionPlanner::get_max_input_bytes() const {
+  return platform_.is_under_memory_pressure() ? kMaxInputBytesUnderPressure : kMaxInputBytes;
+}
+
 std::vector<Frame*> KeyedFusionPlanner::select_siblings(const Frame& leader, uint32_t worker_count) const {
   std::vector<Frame*> frames;
   bool has_border_frame = !leader.is_interior && graph_.is_coupled();
@@ -123,10 +135,8 @@ std::vector<Frame*> KeyedFusionPlanner::select_siblings(const Frame& leader, uin
   }
   // Each worker runs one task, and can hold one more.
   const size_t share_count = worker_count - task_count_ % worker_count;
-  const size_t step_task_count = worker_count > 1 ? worker_count * parameters::fused_task_count_per_step : 1;
-  const size_t max_count = std::min(
-      {frames.size() / share_count, kMaxFrameCount - 1, (graph_.get_anchors().get_live_count() - 1) / step_task_count});
-  const size_t max_bytes = platform_.is_under_memory_pressure() ? kMaxInputBytesUnderPressure : kMaxInputBytes;
+  const size_t max_count = std::min(frames.size() / share_count, get_max_anchor_count(worker_count) - 1);
+  const size_t max_bytes = get_max_input_bytes();
   const auto count_bytes = [this](const Frame& frame) {
     return frame.byte_count + graph_.get_placement().get_body_size(frame.header.anchor);
   };
@@ -142,6 +152,39 @@ std::vector<Frame*> KeyedFusionPlanner::select_siblings(const Frame& leader, uin
   }
   frames.resize(count);
   return frames;
+}
+
+const Frame* KeyedFusionPlanner::find_waiting_frame(const Frame& leader, const ItemId& anchor) const {
+  const AnchorTable::Anchor* entry = graph_.get_anchors().find_anchor(anchor);
+  if (entry == nullptr || entry->waiting_frames.empty() || graph_.is_anchor_held(anchor) ||
+      entry->waiting_frames.size() != graph_.get_anchors().get_frame_count(anchor)) {
+    return nullptr;
+  }
+  const Frame* frame = graph_.find_frame(*entry->waiting_frames.begin());
+  return frame->header.spec.microthread == leader.header.spec.microthread && is_fusible(*frame) ? frame : nullptr;
+}
+
+void KeyedFusionPlanner::add_idle_neighbours(const Frame& leader, uint32_t worker_count, std::vector<ItemId>& anchors,
+                                             absl::FunctionRef<bool(const Frame&)> offer_frame) const {
+  const size_t byte_count = leader.byte_count + graph_.get_placement().get_body_size(leader.header.anchor);
+  const size_t max_count =
+      std::min({2 * get_max_anchor_count(worker_count), kMaxFrameCount, get_max_input_bytes() / (byte_count + 1),
+                static_cast<size_t>(get_max_task_time() / (kMinStepCount * estimate_call_time(leader) + Duration(1)))});
+  absl::flat_hash_set<ItemId> visited(anchors.begin(), anchors.end());
+  for (size_t position = 0; position < anchors.size(); ++position) {
+    const AnchorTable::Anchor* entry = graph_.get_anchors().find_anchor(anchors[position]);
+    for (const uint64_t index :
+         entry != nullptr ? std::span(entry->attachment.neighbour_indexes) : std::span<const uint64_t>()) {
+      if (anchors.size() >= max_count) {
+        return;
+      }
+      const ItemId neighbour = get_sibling(anchors[position], index);
+      const Frame* frame = visited.insert(neighbour).second ? find_waiting_frame(leader, neighbour) : nullptr;
+      if (frame != nullptr && offer_frame(*frame)) {
+        anchors.push_back(neighbour);
+      }
+    }
+  }
 }
 
 void KeyedFusionPlanner::add_waiting_frames(const Frame& leader, const ItemId& anchor, FusionPlan& plan) const {
@@ -171,24 +214,34 @@ std::optional<KeyedFusionPlanner::Plan> KeyedFusionPlanner::plan_task(const Fram
   const bool is_chain = microthreads_[microthread].is_chain;
   Plan plan{{get_microthread_bit(microthread), static_cast<uint64_t>(max_time.count()), kMaxCallCount}};
   ReadOffers reads(transaction, plan.fusion, graph_.get_placement());
-  if ((candidates.empty() && !is_chain) || !reads.offer_reads(leader)) {
+  if ((candidates.empty() && !is_chain && graph_.is_coupled()) || !reads.offer_reads(leader)) {
     return std::nullopt;
   }
+  const auto offer_frame = [&](const Frame& frame) {
+    const ItemId& anchor = frame.header.anchor;
+    return !reads.contains(anchor) && reads.offer_reads(frame) && transaction.offer_write(anchor, plan.anchors);
+  };
+  std::vector<ItemId> anchors{leader.header.anchor};
   std::vector<FusedFrame>& frames = plan.fusion.keyed_frames;
   frames.reserve(2 * (1 + candidates.size()));
   frames.push_back(make_fused_frame(leader, leader.depth));
   ReadyQueue& queue = graph_.get_ready_queue();
   for (Frame* frame : candidates) {
-    if (const ItemId& anchor = frame->header.anchor;
-        !reads.contains(anchor) && reads.offer_reads(*frame) && transaction.offer_write(anchor, plan.anchors)) {
+    if (offer_frame(*frame)) {
       queue.take_keyed_frame(*frame);
       plan.siblings.push_back(frame);
+      anchors.push_back(frame->header.anchor);
       frames.push_back(make_fused_frame(*frame, leader.depth));
     }
   }
-  add_waiting_frames(leader, leader.header.anchor, plan.fusion);
-  for (const Frame* sibling : plan.siblings) {
-    add_waiting_frames(leader, sibling->header.anchor, plan.fusion);
+  if (!graph_.is_coupled()) {
+    add_idle_neighbours(leader, worker_count, anchors, offer_frame);
+  }
+  if (anchors.size() == 1 && !is_chain) {
+    return std::nullopt;
+  }
+  for (const ItemId& anchor : anchors) {
+    add_waiting_frames(leader, anchor, plan.fusion);
   }
   ++task_count_;
   has_left_frames_ = queue.has_keyed_frame(leader.header.anchor.low);

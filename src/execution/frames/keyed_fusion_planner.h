@@ -5,6 +5,8 @@
 //     while the interior runs. An interior that is too short for a task of its own is included.
 //   - It takes one worker's share of them, and no more than fit in SiteLimits::max_keyed_fusion_time.
 //   - It also gets the frames that wait on the same anchors, which its calls may complete.
+//   - If no other shard waits for it, it also gets neighbouring anchors that have only waiting frames. Tiles that are a
+//     step apart would otherwise take turns for ever, and no task would run a second step.
 // While a site's only worker has such a task, frames that become ready are not queued one by one, but wait for its end.
 // Several workers would idle for that (journal/keyed-fusion.md).
 //
@@ -26,7 +28,7 @@ class KeyedFusionPlanner {
  public:
   struct Plan {
     FusionPlan fusion;
-    std::vector<ItemSnapshot> anchors;  ///< Of `siblings`.
+    std::vector<ItemSnapshot> anchors;  ///< Without the leader's.
     std::vector<Frame*> siblings;       ///< The ready frames after the leader.
   };
 
@@ -61,6 +63,13 @@ class KeyedFusionPlanner {
   Duration estimate_call_time(const Frame& frame) const;
   /// Returns the queued frames that should run with `leader`.
   std::vector<Frame*> select_siblings(const Frame& leader, uint32_t worker_count) const;
+  /// Returns a fusible frame that waits on `anchor`, or null if there is none or the anchor has a ready frame.
+  const Frame* find_waiting_frame(const Frame& leader, const ItemId& anchor) const;
+  /// Visits such a frame for each of the idle anchors nearest to `anchors`, and appends those that `offer_frame` takes.
+  void add_idle_neighbours(const Frame& leader, uint32_t worker_count, std::vector<ItemId>& anchors,
+                           absl::FunctionRef<bool(const Frame&)> offer_frame) const;
+  size_t get_max_anchor_count(uint32_t worker_count) const;
+  size_t get_max_input_bytes() const;
   void add_waiting_frames(const Frame& leader, const ItemId& anchor, FusionPlan& plan) const;
 
   const Platform& platform_;

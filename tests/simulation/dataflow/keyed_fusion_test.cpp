@@ -69,6 +69,16 @@ TEST(KeyedFusion, RunsManyStepsOfAChainInOneTask) {
   EXPECT_GT(count_saved_tasks(fixture.cluster), 4850);
 }
 
+TEST(KeyedFusion, RunsManyStepsOfARingInOneTask) {
+  const std::vector<std::string> arguments{"16", "8", "1", "500"};
+  DataflowFixture fixture(
+      {.site_count = 2,
+       .executor = {.min_task_duration = 10us, .max_task_duration = 30us},
+       .configure_site = [](size_t index, MembershipOptions& site) { site.worker_count = index == 0 ? 1 : 0; }});
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_module("fused_ring", arguments)), run_separately(arguments));
+  EXPECT_GT(count_saved_tasks(fixture.cluster), 16 * 500 - 100);
+}
+
 TEST(KeyedFusion, EndsATaskBeforeACallThatCannotBeFused) {
   const std::vector<std::string> arguments{"4", "100", "1", "2000", "co", "300"};
   DataflowFixture fixture({.site_count = 2, .executor = kShortTasks});
