@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "dataflow_fixture.h"
+#include "neap/detail/array_signature.h"
 #include "random_plan.h"
 
 namespace neap {
@@ -44,6 +45,22 @@ class TransactionFixture : public DataflowFixture {
     int64_t value = 0;
     get_item(client, "counter").copy(reinterpret_cast<char*>(&value), sizeof value);
     return value;
+  }
+
+  /// Gives each durable shard a program that never ends, so that it keeps named items and their permissions.
+  void occupy_shards() {
+    for (int index = 0; index < 24; ++index) {
+      submit_module("named_item_programs", {"await", "absent"}, true);
+    }
+  }
+
+  /// Returns the outputs or errors of `count` concurrent programs that each accumulate 1 into the item `name`.
+  std::vector<std::string> accumulate_into(const std::string& name, size_t count) {
+    std::vector<ProgramUid> programs(count);
+    std::ranges::generate(programs, [&] { return submit_module("named_item_programs", {"accumulate", name}, true); });
+    std::vector<std::string> outputs(count);
+    std::ranges::transform(programs, outputs.begin(), [this](const auto& program) { return wait_for_output(program); });
+    return outputs;
   }
 
   void run_for(Duration duration) { cluster.get_simulator().run_for(duration); }
@@ -134,6 +151,31 @@ TEST(Transactions, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
   const Duration elapsed_time = fixture.cluster.get_simulator().get_time() - start_time;
   const Duration ideal_time = 1ms * static_cast<int64_t>(get_program(fixture.client, program).task_count) / kSiteCount;
   EXPECT_LT(elapsed_time, 10 * ideal_time);
+}
+
+TEST(Transactions, ClientsSeeAndOverwriteTheDeltasThatOtherShardsHold) {
+  TransactionFixture fixture;
+  fixture.occupy_shards();
+  int64_t expected = 0;
+  for (int round = 0; round < 6; ++round) {
+    EXPECT_THAT(fixture.accumulate_into("counter", 12), testing::Each(""));
+    expected += 12;
+    if (round % 3 == 1) {
+      fixture.put_counter(expected = 1000 * int64_t{round});
+    }
+    EXPECT_EQ(fixture.get_counter(), expected) << "round " << round;
+  }
+  // The item leaves the catalog at the start and after each put, and returns for each put.
+  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("ownership.sent"), 5);
+}
+
+TEST(Transactions, NoShardAccumulatesIntoAnArrayWithAHeader) {
+  TransactionFixture fixture;
+  fixture.occupy_shards();
+  const std::string array = std::string(internal::kArraySignature) + "a header";
+  fixture.client.put_item("array", array);
+  EXPECT_THAT(fixture.accumulate_into("array", 12), testing::Each(HasSubstr("NumPy array with a header")));
+  EXPECT_EQ(get_item(fixture.client, "array"), array);
 }
 
 TEST(Transactions, ReadersOfManyNamedItemsDoNotStallWriters) {
