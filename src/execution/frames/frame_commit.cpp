@@ -113,7 +113,7 @@ void FrameRunner::record_run_time(const Run& run) {
       return;
     }
     graph_.get_placement().record_reads(run.frame.header.anchor, run.declared_items);
-  } else if (!run.is_fused) {
+  } else {
     graph_.get_read_router().record_task(run.frame.header.spec, run.declared_items, frame_time);
   }
   contention_.record_result(run.frame, result, run.declared_items, run.requested_items);

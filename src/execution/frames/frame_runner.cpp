@@ -86,7 +86,9 @@ size_t FrameRunner::get_fetch_limit() const {
   // The mean may be that of the short tasks that have spawned these frames.
   if (fetching_microthread_) {
     const Duration peak_time = get_peak_run_time(*fetching_microthread_);
-    count = peak_time > Duration() ? std::min<size_t>(count, 2 * parameters::fetch_horizon / peak_time) : 0;
+    // A recursion's splits and leaves may be one microthread, and its frames would all fetch before any is routed.
+    const bool is_measured = peak_time > Duration() && !graph_.get_read_router().lacks_sizes(*fetching_microthread_);
+    count = is_measured ? std::min<size_t>(count, 2 * parameters::fetch_horizon / peak_time) : 0;
   }
   return std::clamp(count, kMinFetchCountPerWorker, parameters::max_fetch_count_per_worker) *
          dispatcher_.get_executor().get_worker_count();

@@ -24,8 +24,6 @@ uint64_t make_read_key(const abi::Access& read) {
   return derive_uid({read.item.kind == ItemKind::kInput ? read.item.index : read.item.low, read.begin}, 0).low;
 }
 
-bool has_write(const FrameSpec& spec) { return std::ranges::any_of(spec.accesses, abi::is_write, &abi::Access::mode); }
-
 }  // namespace
 
 uint64_t hash_shared_reads(const FrameSpec& spec) {
@@ -36,6 +34,11 @@ uint64_t hash_shared_reads(const FrameSpec& spec) {
   return hash;
 }
 
+bool ReadRouter::is_routable(const FrameSpec& spec) {
+  return spec.accesses.size() <= kMaxAccessCount && std::ranges::any_of(spec.accesses, is_shared_read) &&
+         std::ranges::none_of(spec.accesses, abi::is_write, &abi::Access::mode);
+}
+
 uint32_t& ReadRouter::get_routed_count(const abi::Access& read) {
   if (routed_counts_.size() >= kMaxReadCount) {
     routed_counts_.clear();
@@ -44,31 +47,28 @@ uint32_t& ReadRouter::get_routed_count(const abi::Access& read) {
 }
 
 void ReadRouter::record_task(const FrameSpec& spec, std::span<const ItemSnapshot> items, Duration run_time) {
-  if (spec.accesses.size() > kMaxAccessCount) {
+  if (!is_routable(spec)) {
     return;
   }
-  Profile* profile = nullptr;
+  Profile& profile = profiles_[spec.microthread];
+  profile.run_time =
+      std::max(profile.run_time == Duration() ? run_time : (7 * profile.run_time + run_time) / 8, kMinRunTime);
   for (const ItemSnapshot& item : items) {
     const auto end = static_cast<uint32_t>(std::min<size_t>(item.access.end, item.get_item_size()));
     const auto access = std::ranges::find(spec.accesses, item.access);
     if (is_shared_read(item.access) && end >= size_t{item.access.begin} + kMinRoutedBytes &&
         access != spec.accesses.end()) {
-      profile = &profiles_[spec.microthread];
-      profile->byte_counts.at(access - spec.accesses.begin()) = end - item.access.begin;
+      profile.byte_counts.at(access - spec.accesses.begin()) = end - item.access.begin;
       get_routed_count(item.access) = kLocalRead;
     }
-  }
-  if (profile != nullptr) {
-    profile->run_time = profile->run_time == Duration() ? run_time : (7 * profile->run_time + run_time) / 8;
   }
 }
 
 ShardId ReadRouter::route_frame(const FrameSpec& spec) {
-  const auto found = profiles_.find(spec.microthread);
-  if (found == profiles_.end() || spec.accesses.size() > kMaxAccessCount || has_write(spec)) {
+  if (!is_routable(spec)) {
     return kNoShard;
   }
-  Profile& profile = found->second;
+  Profile& profile = profiles_[spec.microthread];
   const uint64_t hash = hash_shared_reads(spec);
   const bool is_new = std::ranges::count(profile.recent_hashes, hash) == 0;
   profile.recent_hashes.at(profile.frame_count++ % kRecentFrameCount) = hash;
@@ -91,8 +91,7 @@ ShardId ReadRouter::route_frame(const FrameSpec& spec) {
   // The frames that follow each other with one item, or that have left for it, predict how many a fetch would serve.
   uint32_t& routed_count = get_routed_count(*largest_read);
   const double fetch_share = std::min(profile.new_read_fraction, 1 / (routed_count + 1.0)) *
-                             link_.get_platform().estimate_transfer_time(byte_count) /
-                             std::max(profile.run_time, kMinRunTime);
+                             link_.get_platform().estimate_transfer_time(byte_count) / profile.run_time;
   const Candidate* home = fetch_share > parameters::max_shared_fetch_share ? find_home(*largest_read) : nullptr;
   if (home == nullptr || home->site == link_.get_local_site()) {
     routed_count = kLocalRead;

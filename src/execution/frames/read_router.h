@@ -29,6 +29,11 @@ class ReadRouter {
   void record_task(const FrameSpec& spec, std::span<const ItemSnapshot> items, Duration run_time);
   /// Returns the shard to which a ready frame with `spec` should move, or kNoShard.
   ShardId route_frame(const FrameSpec& spec);
+  /// Returns whether frames of `microthread` have stayed because none of its tasks has shown the sizes of their reads.
+  bool lacks_sizes(uint32_t microthread) const {
+    const auto profile = profiles_.find(microthread);
+    return profile != profiles_.end() && profile->second.run_time == Duration();
+  }
 
  private:
   static constexpr size_t kMaxAccessCount = 8;
@@ -37,7 +42,7 @@ class ReadRouter {
   /// What the tasks of one microthread have read.
   struct Profile {
     std::array<uint32_t, kMaxAccessCount> byte_counts{};  ///< By the index of the access.
-    Duration run_time{};
+    Duration run_time{};                                  ///< 0 until a task with a shared read has run.
     std::array<uint64_t, kRecentFrameCount> recent_hashes{};
     uint64_t frame_count = 0;
     double new_read_fraction = 1;  ///< Of the frames whose hash_shared_reads() is not among `recent_hashes`.
@@ -49,6 +54,7 @@ class ReadRouter {
     double worker_count = 0;
   };
 
+  static bool is_routable(const FrameSpec& spec);
   uint32_t& get_routed_count(const abi::Access& read);
   const Candidate* find_home(const abi::Access& read);
 
