@@ -14,9 +14,10 @@ neap_add_module(bench_module OUTPUT_NAME bench SOURCES ${module_sources} INCLUDE
 add_executable(neap-bench ${driver_sources})
 target_include_directories(neap-bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/examples)
 target_compile_definitions(neap-bench PRIVATE BENCH_MODULE_PATH="${module_directory}/bench.so")
-# The sequential programs have the module's arithmetic and optimization level in every build type.
+# The sequential programs have the module's arithmetic and optimization level in every build type. Without
+# aligned loops, the time of a kernel changes by half with its address (journal/native-peers.md).
 set_source_files_properties(driver/sequential.cpp driver/sequential_examples.cpp peers/kernels.cpp
-                            PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-sanitize=all")
+                            PROPERTIES COMPILE_OPTIONS "-O3;-falign-loops=64;-ffp-contract=off;-fno-sanitize=all")
 target_link_libraries(neap-bench PRIVATE neap_cli neap_daemon Neap::sdk absl::strings CLI11::CLI11 neap_warnings)
 add_dependencies(neap-bench bench_module cholesky kmeans pipeline river shuffle wavefront)
 add_dependencies(neap neap-bench)

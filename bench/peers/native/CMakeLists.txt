@@ -8,7 +8,7 @@ endif()
 
 add_library(native_peer_kernels STATIC kernels.cpp ../../driver/sequential.cpp ../../driver/timing.cpp)
 target_include_directories(native_peer_kernels PUBLIC ../.. ${PROJECT_SOURCE_DIR}/examples)
-target_compile_options(native_peer_kernels PUBLIC -O3 -ffp-contract=off)
+target_compile_options(native_peer_kernels PUBLIC -O3 -falign-loops=64 -ffp-contract=off)
 target_compile_definitions(native_peer_kernels PUBLIC OMPI_SKIP_MPICXX)
 target_link_libraries(native_peer_kernels PUBLIC neap_cli neap_warnings PkgConfig::open_mpi)
 
