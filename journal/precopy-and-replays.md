@@ -73,6 +73,8 @@ A backup without workers now gets the log too, since it can have another site re
 - **A loop in the prefetch.** A leaver's target backup was meant to read the records that change until the swap. Its request omitted the generation, so it read the whole shard every 100 ms, from a site that works.
   The eighth sent 241 GB with that, and 227 GB without.
 - **Late leaves.** Their logs show most of the 28 still waiting for one last shard after 10 s. That is probably the swap's wait for an urgent checkpoint.
+- **Tiles before files.** A leaver's checkpoint files and shards shared its link with the tiles for which members wait. They now pause while such a tile is pushed. In the eighth with seeds 61 and 62, a leaver began its
+  last push after 1.44 and 1.73 s on average, instead of 1.85 and 2.16 s, with 6 and 9% fewer pushes. The leaves took as long as before.
 - **A newcomer** that joined just after a crash adopted the promoted shard, and had no primary until its replays had ended. It now gets a new shard if the surplus one is large.
 
 Not landed:

@@ -182,9 +182,12 @@ void Migrator::hand_over_anchor(const HeldAnchor& held, FrameRunner& runner) {
 }
 
 void Migrator::push_anchor(const HeldAnchor& held, FrameRunner& runner) {
+  // All sites of a spanning collection wait for the body, so a leaver's shards and files follow it.
+  const MovePause pause =
+      runner.get_graph().is_coupled() ? messenger_.pause_moves(TransferDirection::kOutgoing) : nullptr;
   runner.get_link().get_shard().push_body(held.receiver_shard,
                                           runner.get_graph().get_items().find_item(held.anchor)->body,
-                                          [this, held] { give_anchor(held); });
+                                          [this, held, pause] { give_anchor(held); });
 }
 
 void Migrator::give_anchor(const HeldAnchor& held) {
