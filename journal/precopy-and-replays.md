@@ -62,6 +62,9 @@ In the full night, five programs had used their [slack](flush-slack.md) on one s
 The crashes of the two runs hit different parts, since any change shifts the plans. The first replay of a site is as long as before, **so a kill still stalls the largest member for 3 to 7 s, against a target of 1 s.**
 With passive backups that is the log's length over the cores, and a flush each 2 s would cost about a fifth of a part's CPU time. Only [active backups](active-backups.md) remove it.
 
+Beside a far larger program, a replay gets only half of a site's workers, on its backup and on its server alike. In later builds, whose whole members have longer logs, such replays took up to 28 s.
+Looking for a server with all of its workers to spare was not landed: over two eighths, replays took 5.8 s on average and 24 s at most, against 5.9 and 28 s, and 6.8 and 20 s, in two builds without it.
+
 **Wrong guess:** the first version sent replays only to near sites. The calibration's stride makes all sites distant, so nothing moved, and the night looked unchanged.
 
 A backup without workers now gets the log too, since it can have another site replay it.
@@ -85,4 +88,4 @@ Not landed:
 | A leaver runs on during precopies | Not built. Its workers take up to 0.25 s to end, which leaves 0.25 s of the 0.5 s, or three tiles |
 
 So a leave still stalls a member for the time of the leaver's tiles on its link. In a drain that nobody announced, a copy's target may leave too. The disabled simulation in which 200 of 420 sites
-leave had a worst leave of 3.1 times its allowance in one run, before the prefetch was fixed. Its ten holders of 512 MiB took 7 to 30 s, and all but two of the other 190 sites at most 2 s.
+leave had a worst leave of 3.1 times its allowance in one run, and 3.5 times with all of these changes. The test allows 2. In the first run, its ten holders of 512 MiB took 7 to 30 s, and all but two of the other 190 sites at most 2 s.
