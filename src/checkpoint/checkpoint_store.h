@@ -15,6 +15,7 @@
 
 #include "checkpoint/detached_parts.h"
 #include "checkpoint/file_handover.h"
+#include "checkpoint/file_scrubber.h"
 #include "checkpoint/manifest_search.h"
 #include "checkpoint/object_receiver.h"
 #include "checkpoint/object_upload.h"
@@ -89,6 +90,7 @@ class CheckpointStore {
   checkpoint::SiteContext context_;
   RetentionHandler retention_handler_;
   std::map<Uid, checkpoint::ProgramFiles> programs_;
+  checkpoint::FileScrubber scrubber_{context_.platform, programs_};
   std::map<ReceiverKey, checkpoint::ObjectReceiver> receivers_;
   std::map<Sha256Digest, Uid> donors_;  ///< By sharing key. The programs that have no files are erased lazily.
   Uid last_queried_result_;

@@ -103,6 +103,17 @@ std::map<BlockId, ProgramFiles::ObjectInfo> ProgramFiles::list_objects() const {
   return infos;
 }
 
+std::set<BlockId> ProgramFiles::list_result_blocks() const {
+  std::set<BlockId> blocks;
+  for (const auto& [key, object] : objects_) {
+    if (is_result_block({key.first})) {
+      blocks.insert(key.second);
+      blocks.insert(object.blocks.begin(), object.blocks.end());
+    }
+  }
+  return blocks;
+}
+
 uint64_t ProgramFiles::count_shared_bytes(const BlockId& root, const BlockMap& blocks) const {
   const auto entry = std::ranges::find(objects_, root, [](const auto& other) { return other.first.second; });
   uint64_t byte_count = 0;

@@ -53,6 +53,8 @@ class ProgramFiles {
   void record_holders(const HolderNotice& notice);
   /// Returns each root, with its newest label.
   std::map<BlockId, ObjectInfo> list_objects() const;
+  /// Returns the blocks of the objects for which is_result_block() holds, with their roots.
+  std::set<BlockId> list_result_blocks() const;
   /// Returns the holders of the objects that have at least a quarter of the bytes of `blocks`.
   std::set<SiteId> find_similar_holders(const BlockMap& blocks) const;
   /// Returns the size of those of `blocks` that the object `root` has.

@@ -16,5 +16,7 @@ NEAP_PARAMETER(Duration, checkpoint_upload_poll_interval, 500ms, 100ms, 500ms);
 NEAP_PARAMETER(size_t, max_handover_upload_count, 32, 1, 128);
 /// So many bytes fill the link. Further objects would only delay the first ones.
 NEAP_PARAMETER(size_t, max_handover_upload_bytes, 32 * kMebibyte, 64 * kKibibyte, 128 * kMebibyte);
+/// A site reads its result blocks again this long after its previous pass, as it does its other stored data.
+NEAP_PARAMETER(Duration, result_scrub_pause, 6h, 1min, 24h);
 
 }  // namespace neap::parameters

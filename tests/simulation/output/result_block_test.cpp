@@ -105,6 +105,31 @@ class ResultBlocks : public CheckpointFixture {
   uint64_t step_count = 0;
 };
 
+TEST(ResultBlock, IsStoredAgainIfACopyThatNobodyReadsIsDamaged) {
+  ResultBlocks pool(3);
+  pool.run_values(6);
+  pool.wait_until_replicated();
+  size_t damaged_count = 0;
+  auto& files = pool.cluster.get_host(0).get_disk().files;
+  for (auto& [name, contents] : files) {
+    if (contents.size() >= kValueBytes && name.starts_with(format_uid(pool.program))) {
+      contents = contents.clone_storage();
+      *contents.get_mutable_data() ^= std::byte{1};
+      ++damaged_count;
+    }
+  }
+  ASSERT_GT(damaged_count, 0);
+  pool.run_for(12min);
+  EXPECT_EQ(pool.count_fault_point("checkpoint.scrubbed_file_damaged"), damaged_count);
+  EXPECT_TRUE(std::ranges::all_of(std::views::values(files), &Buffer::is_intact));
+  pool.expect_three_copies();
+  // Only the repaired copies remain.
+  for (const size_t index : {1, 2}) {
+    pool.cluster.get_host(index).get_disk().files.clear();
+  }
+  pool.expect_output();
+}
+
 TEST(ResultBlock, IsOnThreeDisksAtPublicationAndEndsWithItsProgram) {
   ResultBlocks pool(6);
   pool.run_values(6);
