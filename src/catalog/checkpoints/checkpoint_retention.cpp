@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "catalog/checkpoints/program_checkpointer.h"
+#include "checkpoint/copy_repair.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -97,6 +98,56 @@ std::set<SiteId> ProgramCheckpointer::list_holders() {
     holders.insert(object->holders.begin(), object->holders.end());
   }
   return holders;
+}
+
+bool ProgramCheckpointer::is_dormant() const {
+  return services_.get_time() - running_time_ >= services_.get_intervals().first_checkpoint_delay;
+}
+
+void ProgramCheckpointer::repair_parts() {
+  if (part_repair_ || part_repair_timer_.is_pending() || !is_dormant()) {
+    return;
+  }
+  const View& view = services_.get_view();
+  std::vector<std::pair<uint64_t, StoredObject>> due_parts;
+  for (const RunCheckpointState& run : state_.runs) {
+    if (!run.checkpoint) {
+      continue;
+    }
+    for (const StoredObject& part : std::views::values(run.checkpoint->parts)) {
+      if (part.count_live_holders(view) > 0 && checkpoint::needs_repair(view, part)) {
+        due_parts.emplace_back(run.checkpoint->number, part);
+      }
+    }
+  }
+  if (due_parts.empty()) {
+    return;
+  }
+  // A part that cannot be copied must not keep the others waiting.
+  const auto [number, part] = due_parts[services_.platform.loop.generate_random() % due_parts.size()];
+  // A load waits for absent holders.
+  part_repair_timer_.start(services_.get_intervals().base_loss, [this] { end_part_repair(std::nullopt); });
+  part_repair_ = services_.store->load_object(
+      program_, part, [this, number = number, part = part](std::optional<Message> contents) {
+        if (!contents) {
+          return end_part_repair(std::nullopt);
+        }
+        part_repair_timer_.cancel();
+        part_repair_ =
+            services_.store->store_object(program_, *contents, {number}, {},
+                                          {.extra_copy = checkpoint::ExtraCopy{part.holders, part.root.hash.low, true}},
+                                          std::bind_front(&ProgramCheckpointer::end_part_repair, this));
+      });
+}
+
+void ProgramCheckpointer::end_part_repair(const std::optional<StoredObject>& copy) {
+  part_repair_.reset();
+  if (!copy) {
+    return part_repair_timer_.start(services_.get_intervals().max_result_delay, [] {});
+  }
+  retain_objects(copy->holders.at(0), {copy->root});
+  services_.platform.reach_fault_point("checkpoint.part_repaired");
+  repair_parts();
 }
 
 void ProgramCheckpointer::repair_inputs() {

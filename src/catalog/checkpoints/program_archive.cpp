@@ -3,6 +3,7 @@
 
 #include "catalog/checkpoints/program_checkpointer.h"
 #include "catalog/program_output.h"
+#include "checkpoint/copy_repair.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -25,6 +26,10 @@ bool ProgramCheckpointer::is_archive_due() const {
     return true;
   }
   if (state_.get_last_checkpoint_number() > 0) {
+    if (is_dormant() && state_.manifest &&
+        (checkpoint::needs_repair(view, *state_.manifest) || !list_due_input_shards().empty())) {
+      return true;
+    }
     // The next checkpoint stores a manifest, unless the only one is that of a finished run, and the other is stalled.
     return std::ranges::none_of(runs_, [](const RunCheckpointer* run) {
       return run->is_attempt_running() || (run->get_state().checkpoint && !run->has_finished());

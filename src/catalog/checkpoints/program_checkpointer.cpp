@@ -96,6 +96,10 @@ void ProgramCheckpointer::handle_tick() {
   }
   recheck_delayed_move();
   repair_inputs();
+  if (std::ranges::any_of(runs_, [](RunCheckpointer* run) { return !run->get_host().get_participants().empty(); })) {
+    running_time_ = services_.get_time();
+  }
+  repair_parts();
   if (!round_ && !input_repair_) {
     start_due_round();
   }

@@ -130,6 +130,12 @@ class ProgramCheckpointer {
   void revoke_replaced_manifests();
   /// Copies the inputs of unavailable shards that lack copies, since no round can store them again.
   void repair_inputs();
+  /// Returns whether no run has been running for a while, as in a suspension, so that no checkpoint replaces lost
+  /// copies.
+  bool is_dormant() const;
+  /// Gives a further copy to a part that lacks one, if the program is dormant.
+  void repair_parts();
+  void end_part_repair(const std::optional<StoredObject>& copy);
 
   CheckpointServices services_;
   ManifestHost& host_;
@@ -150,6 +156,9 @@ class ProgramCheckpointer {
   CheckpointStore::Handle manifest_upload_;
   CheckpointStore::Handle input_repair_;
   TimePoint input_repair_time_ = TimePoint::min();
+  CheckpointStore::Handle part_repair_;
+  Timer part_repair_timer_{services_.platform.loop};  ///< Limits a load, and delays the next repair after a failure.
+  TimePoint running_time_ = services_.get_time();     ///< When an attempt was last seen running or loading.
   TimePoint archive_retry_time_ = TimePoint::min();
   TimePoint start_time_ = services_.get_time();
   /// Set while the result is being stored, to the handler of the end.

@@ -120,6 +120,25 @@ TEST_P(ProgramSuspension, FollowsADrainThatEndsBeforeTheFinalCheckpoint) {
   expect_undisturbed_results();
 }
 
+TEST_P(ProgramSuspension, OutlastsTheLossOfAllSitesThatHadItsCheckpoint) {
+  drain_desktops();
+  fixture.run_for(30s);
+  const ProgramInfo info = get_program(fixture.client, programs[0]);
+  for (size_t index = 0; index < kServerCount; ++index) {
+    fixture.cluster.add_site();
+    fixture.run_for(5s);
+    fixture.cluster.kill_site(index);
+    fixture.run_for(25s);
+  }
+  SimulatedClient& client = fixture.cluster.add_client();
+  ASSERT_TRUE(get_program(client, programs[0]).is_suspended);
+  EXPECT_GT(fixture.count_fault_point("checkpoint.part_repaired"), 0);
+  fixture.interrupt_power(fixture.list_running_sites());
+  EXPECT_EQ(client.wait_for_program(programs[0], 5h).state, ProgramInfo::State::kSucceeded);
+  EXPECT_GT(info.checkpoint_task_count, 0);
+  EXPECT_EQ(fixture.count_fault_point("rollback.checkpoint_lost"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ProgramSuspension, testing::Range<uint64_t>(1, 3));
 
 }  // namespace
