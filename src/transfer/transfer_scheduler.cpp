@@ -120,7 +120,9 @@ bool TransferScheduler::is_within_share(const TransferRequest& request) {
   int level_count = is_background && (is_busy(TransferClass::kAwaited) || is_busy(TransferClass::kLeaveCopy)) ? 1 : 0;
   if (is_busy(TransferClass::kReplica)) {
     const TimePoint start_time = get_usage(request.direction, TransferClass::kReplica).busy_start_time;
-    level_count = is_background || now < start_time + kReplicaPrecedenceTime ? 2 : 1;
+    const bool is_late = request.transfer_class == TransferClass::kUrgentCopy &&
+                         !pauses_.at(static_cast<size_t>(request.direction)).handle.expired();
+    level_count = is_background || now < start_time + kReplicaPrecedenceTime ? 2 : static_cast<int>(!is_late);
   }
   if (request.transfer_class < TransferClass::kUrgentCopy || level_count == 0) {
     return true;

@@ -159,6 +159,12 @@ TEST_F(TransferShareTest, AnUrgentCopyGetsAQuarterBesideARepairToTheSamePeer) {
   EXPECT_NEAR(copy_mbit, 250, 80);
 }
 
+TEST_F(TransferShareTest, ALateCheckpointGetsHalfBesideALongRepair) {
+  start_hosts({400, 400, 400});
+  const MovePause pause = scheduler->pause_moves(kOutgoing);
+  EXPECT_NEAR(measure_mbits({kReplica, 1}, {kUrgentCopy, 2}).second, 200, 30);
+}
+
 TEST_F(TransferShareTest, ARepairToASlowPeerLeavesTheLinkToACheckpoint) {
   start_hosts({1000, 10, 1000});
   EXPECT_GT(measure_mbits({kReplica, 1}, {kBackgroundCopy, 2}).second, 800);
