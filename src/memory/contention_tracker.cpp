@@ -9,6 +9,8 @@ namespace {
 
 /// Bounds each map. A contended item is found again within a few changes.
 constexpr size_t kMaxItemCount = 4096;
+/// Of a move that takes a frame away and back: the frame, its request, the referral, and the frame again.
+constexpr int kSaveCountPerMove = 4;
 
 double count_windows(Duration time) { return 1.0 * time / parameters::contention_window; }
 
@@ -33,7 +35,10 @@ void ContentionTracker::add_changes(ChangeRate& rate, double count) const {
 bool ContentionTracker::record_change(const ItemId& item) {
   ChangeRate& rate = get_rate(item);
   add_changes(rate, 1);
-  return rate.change_count >= parameters::min_saturated_change_count;
+  // On an overloaded site, items change less often, but so could they move. Steals would then add to the overload.
+  const bool outpaces_moves = rate.change_count >= parameters::min_contended_change_count &&
+                              rate.change_count * count_windows(kSaveCountPerMove * shard_.get_save_time()) >= 1;
+  return outpaces_moves || rate.change_count >= parameters::min_saturated_change_count;
 }
 
 void ContentionTracker::record_arrival(const ItemId& item, uint64_t move_count, size_t queue_length) {

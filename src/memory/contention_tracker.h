@@ -16,13 +16,14 @@
 
 #include "memory/item_messages.h"
 #include "platform/event_loop.h"
+#include "replication/shard.h"
 
 namespace neap {
 
 /// What one ItemSpace knows about contention.
 class ContentionTracker {
  public:
-  explicit ContentionTracker(EventLoop& loop) : loop_(loop) {}
+  ContentionTracker(EventLoop& loop, const Shard& shard) : loop_(loop), shard_(shard) {}
 
   // At the owner.
 
@@ -59,6 +60,7 @@ class ContentionTracker {
   void add_changes(ChangeRate& rate, double count) const;
 
   EventLoop& loop_;
+  const Shard& shard_;
   absl::flat_hash_map<ItemId, ChangeRate> rates_;
   absl::flat_hash_map<ItemId, Home> homes_;
   TimePoint last_referral_time_ = TimePoint::min();

@@ -54,7 +54,7 @@ class ItemRouter {
   const ItemSpaceContext& context_;
   ItemEntries& entries_;
   PermissionTree& tree_;
-  ContentionTracker contention_{context_.services.platform.loop};
+  ContentionTracker contention_{context_.services.platform.loop, context_.shard};
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;
 };
 

@@ -9,7 +9,7 @@ namespace neap::parameters {
 NEAP_PARAMETER(Duration, contention_window, 500ms, 10ms, 10s);
 /// With this many changes and moves in a window, an item stays at its owner. One handover counts as two.
 NEAP_PARAMETER(double, min_contended_change_count, 3.5, 0.5, 14);
-/// With this many, an item changes more often than it could move, so its writers are not stolen.
+/// With this many, an item changes more often than it could move, so its writers are not stolen. Slow saves lower it.
 NEAP_PARAMETER(double, min_saturated_change_count, 50, 1, 200);
 /// A shard sends further frames after a referred one for this long, before it asks the owner again.
 NEAP_PARAMETER(Duration, referral_lifetime, 100ms, 1ms, 1s);
