@@ -87,8 +87,16 @@ So it has the CPU time right, and about two thirds of the idle time. It missed t
 | **An offset of 0.2 to 0.3, and the least fraction** | **202** | 180 |
 | The same with a smaller offset, `lead_exponent=0.25` and `part_count_exponent=0.2` | 220 | 174 |
 
+With all steps, one run each:
+
+| **Simulated** | Before | After | |
+|---|---|---|---|
+| The full night, seed 71 | Not run; a quarter took 230 s | 208 s | Idle cores stay at about 3% from 35 to 180 s. The largest forecast ends at 183 s, and over 50 forecasts between 185 and 195 s |
+| An eighth with `--no-verify`, seeds 61 and 71 | 139, 142 s | 138, 137 s | Most members are bound by their rounds. The later runs also have other changes of the same day |
+
 ## Wrong guesses
 
+- **Contention means other programs.** A lone program's independent anchors on other sites counted as other work, and so got the larger least gain. Plans now count only other collections for that.
 - **The largest members were the problem.** Every design that ended them at 150 s made the middle ones late instead. Those shared their sites with spanning parts that had priority, and by the time that a plan split them,
   the token delay allowed no faster rounds.
 - **An earlier target ends a large member earlier.** Beyond about 12 sites it gained nothing and doubled the moves. An oracle for the pool's growth changed the largest member's course little or not at all, since its plans seldom meet their target.
@@ -97,7 +105,8 @@ So it has the CPU time right, and about two thirds of the idle time. It missed t
 
 ## What is left
 
-- About 6 s from the first empty sites to the last task, and 7 s of downloads on a link of 1 Gbit/s.
-- The largest forecast ends only 10 to 20 s before the pool. With tasks a quarter faster it still did, in the simulator.
+- **The tail.** In the simulated full night, the pool empties at about 190 s, the last forecast ends at 200 s, and the client's link of 1 Gbit/s is busy until 208 s. Most forecasts still end together. Running the middle ones to completion earlier
+  would hide the download, and was not built.
+- The largest forecast ends only 5 to 20 s before the pool, also with tasks a quarter faster.
 - A site with one worker preempts nothing, since its tasks do not report whether they have a loop.
 - Finish estimates assume equal rounds. A small forecast that yields ends later than its expected time, though within its latest one by construction. This was not measured.
