@@ -55,6 +55,9 @@ On **one host**, with all sites on three cores that compilers also used, in two 
 | A chain of plain writes (one run) | 2,070 | 1,940 |
 | Transactions | 1,240 to 1,370 | 950 to 1,060 |
 
+With tasks of really 0.3 ms and 16,384 transactions, 4 sites reached 1,720 a second (one run), and 16 sites 1,140 to 1,360 (four runs), on those shared cores. So the target of 2,000 is met only
+in the simulator. The old build had 129 on 4 sites under the same conditions.
+
 ## What each change gained
 
 | Change, in this order | Simulated gain |
@@ -84,6 +87,9 @@ The original check of that bug, on six real sites, went from 63 s to 7.4 s.
 - **Chains of transactions are not hot by any local count.** Four chains made 25 changes a second of the hottest array, spread over four shards. The item's move count tells a shard, when the item returns, how often it has moved meanwhile.
   The threshold for referrals is therefore low, and only the refusal of thieves needs an item that changes faster than it could move.
 - **Contention was not the main cause of the known bug.** Its barrier read 200 items, each after a round trip.
+- **An overloaded host had a second, slow state.** With a load average of 90, 16 sites fell to 240 to 780 transactions a second. The items were then under the fixed rate of 100 changes a second that keeps
+  thieves away, so 21,000 frames were stolen and referred back. That rate now falls with the shard's save time. In alternating runs at a load of 43, the fixed rate gave 656 and 1,316 a second with 3,594
+  and 246 stolen frames, and the new rule 1,227 and 1,359 with 199 and 104. It was not measured again at a load of 90.
 - The conversion of an undeclared commutative write to an update looked redundant. Without it that form falls from 6,460 to 3,900 changes a second, since referred frames do not run in batches. It stays.
   So does `--move-frames`, which also moves frames with plain writes, although the default now equals it in its one test.
 - Twelve of the first 100 new fault seeds failed `linearizability`. The history recorder had ignored the further calls of a batch, which could not touch a named item before.
