@@ -44,6 +44,16 @@ class DataflowFixture {
     return values;
   }
 
+  uint64_t count_fault_point(std::string_view name) { return cluster.get_simulator().get_fault_point_count(name); }
+
+  uint64_t count_sent_bytes() {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+      byte_count += cluster.get_host(index).get_traffic().sent_byte_count;
+    }
+    return byte_count;
+  }
+
   void expect_no_program_state() {
     cluster.get_simulator().run_for(std::chrono::seconds(5));
     EXPECT_THAT(read_counter(&EngineCounters::program_count), testing::Each(0));

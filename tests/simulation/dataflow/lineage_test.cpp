@@ -27,16 +27,6 @@ class LineageFixture : public DataflowFixture {
                                          "300", std::to_string(kStepCount), is_irreproducible ? "1" : "0"});
   }
 
-  uint64_t count_fault_point(std::string_view name) { return cluster.get_simulator().get_fault_point_count(name); }
-
-  uint64_t count_sent_bytes() {
-    uint64_t byte_count = 0;
-    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
-      byte_count += cluster.get_host(index).get_traffic().sent_byte_count;
-    }
-    return byte_count;
-  }
-
   size_t find_busiest_site() {
     cluster.get_simulator().run_for(1s);
     const auto counts = read_counter(&EngineCounters::committed_frame_count);

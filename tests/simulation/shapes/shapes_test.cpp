@@ -16,16 +16,6 @@ class ShapesFixture : public DataflowFixture {
              .host = {.link_mbit = 1000},
              .executor = {.worker_count = 1, .min_task_duration = task_time, .max_task_duration = task_time}}) {}
 
-  uint64_t count_fault_point(std::string_view name) { return cluster.get_simulator().get_fault_point_count(name); }
-
-  uint64_t count_sent_bytes() {
-    uint64_t byte_count = 0;
-    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
-      byte_count += cluster.get_host(index).get_traffic().sent_byte_count;
-    }
-    return byte_count;
-  }
-
   uint64_t count_copies() {
     const auto counts = read_counter(&EngineCounters::copied_item_count);
     return std::reduce(counts.begin(), counts.end());
