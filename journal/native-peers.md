@@ -9,8 +9,8 @@ The comparison with MPI on six cores could not be repeated from the repository, 
 
 The [alignment of data](time-table.md#baselines) had been corrected, and the published figures with it. Two further checks:
 
-- **The samples predict the whole programs.** On one core, the full sequential run was within 10% of the estimate in ten of twelve trials. The other two were 37 and 59% too high, on a shared host.
-- **The Cholesky kernel's time depended on its executable.** On an idle AMD EPYC, two builds of `neap-bench` with the same kernel source gave 31 to 36 s and 40 to 45 s. StarPU then had 97 to 135%, which
+- **The samples predict the whole programs.** On one core, the full sequential run was within 10% of the estimate in nine of twelve trials. The other estimates were 15% too low and 37 and 59% too high, on a shared host.
+- **The Cholesky kernel's time depended on its executable.** On an idle AMD EPYC, two builds of `neap-bench` with the same kernel source gave 31 to 36 s and 39 to 45 s. StarPU then had 97 to 135%, which
   exposed it. Its executable ran the factorization in 5.5 to 6.8 s, and MPI's in 7.5 to 9.4 s. The inner loop is short and had another offset in its cache line in each,
   so the sequential programs and the peers now have `-falign-loops=64`. That this removes the difference has not been measured on that processor.
 
