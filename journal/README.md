@@ -6,6 +6,10 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## The night
 
+- [The full night in the order of least slack, and 1,000 sites](full-night-by-least-slack.md)
+- [Which members run when](night-order.md)
+- [Two rounds between exchanges of halos](two-rounds-per-exchange.md)
+- [The workers' excess on the night's machines, and the uploads](worker-cycles.md)
 - [The full night with two runs and with active backups](full-night-with-both-designs.md)
 - [Fewer cycles for each cell update](night-cycles.md)
 - [Output in blocks on the disks of the pool](result-blocks.md)
@@ -35,6 +39,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Replication
 
+- [Moves without a stall, and replays side by side](precopy-and-replays.md)
 - [Active backups as they were built](active-backups.md)
 - [The ring of active backups](backup-ring.md)
 - [One transfer scheduler, and checkpoint files that cross a link once](transfer-scheduler.md)
@@ -55,6 +60,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Checkpoints and recovery
 
+- [The loss bound while sites leave one after another](checkpoints-under-rolling-leaves.md)
 - [Checkpoints on disk](checkpoints.md)
 - [Continuing without lost machines](recovery.md)
 - [Disk storage](disk-storage.md)
@@ -74,6 +80,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Membership and churn
 
+- [The storm and hot items on separate machines](storm-on-separate-machines.md)
 - [Moving the state once in a drain](announced-drain.md)
 - [Distant sites](distant-sites.md)
 - [Failing over a site whose disk has stalled](stalled-disks.md)
@@ -90,6 +97,8 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Scheduling
 
+- [Placing by what tasks read](shared-reads.md)
+- [Native peers, baselines and the examples' limits](native-peers.md)
 - [A queue of programs in each catalog shard](program-queue.md)
 - [Equal shares for projects, and superseded forecasts](projects.md)
 - [Outdated hints hid the last frames of an urgent program](urgent-hints.md)
@@ -103,6 +112,8 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Shared memory
 
+- [Contended items: the owner refers frames to the item](contended-items.md)
+- [Barriers on many sites](barrier-reports.md)
 - [The body store, shared bodies and data sets](body-store.md)
 - [Distributing large sealed items](body-distribution.md)
 - [Range reads, and reads of named items](partial-and-named-reads.md)
