@@ -25,8 +25,6 @@ constexpr size_t kMaxEarlyPacketCount = 1024;
 constexpr size_t kMaxFormerMemberCount = 1024;
 /// Forwarding a packet costs as much as this many further bytes in it.
 constexpr size_t kPacketCostBytes = size_t{2} << 10U;
-/// A segment of a channel or a log also causes a receipt and its acknowledgement, and further segments usually follow.
-constexpr size_t kBulkPacketWeight = 6;
 constexpr size_t kHandshakeCostBytes = 32 * kPacketCostBytes;
 
 /// Returns an active site next to the id `site` with its first bit that differs from `receiver` inverted. The result
@@ -105,8 +103,7 @@ bool OverlayRouter::try_send(SiteId receiver, Service service, Priority priority
   if (!peer.timeout_timer.is_pending()) {
     start_timeout(peer);
   }
-  streams.cost_bytes +=
-      (priority == Priority::kBulk ? kBulkPacketWeight : 1) * kPacketCostBytes + message.get_byte_count();
+  streams.cost_bytes += kPacketCostBytes + message.get_byte_count();
   if (streams.cost_bytes >= kHandshakeCostBytes) {
     streams.cost_bytes = 0;
     handlers_.open_connection(receiver);

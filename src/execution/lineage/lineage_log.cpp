@@ -132,7 +132,7 @@ bool LineageLog::log_task(const TaskInputs& inputs, const TaskResult& result, st
       recurring_bytes += bodies_.find_body(item.body) ? 0 : item.body.size();
     }
   }
-  new_bytes -= std::min(new_bytes, recurring_bytes);
+  new_bytes -= std::min(new_bytes - borrowed_bytes, recurring_bytes);
   if (result_digest == kNoDigest ||
       !(window_ ? count_record_bytes(record, *platform_.limits) <= kMaxRecordBytes
                 : reserve_input_budget(inputs, record, new_bytes - borrowed_bytes, count_body_bytes(outputs)))) {
