@@ -31,7 +31,7 @@ NEAP_PARAMETER(size_t, max_fetch_count_per_worker, 512, 2, 2048);
 /// Bounds the memory of results whose frames wait for a failover.
 NEAP_PARAMETER(size_t, max_speculation_count_per_worker, 3, 1, 12);
 /// A keyed frame is fused only if it takes less than SiteLimits::max_keyed_fusion_time divided by this. With 2, frames
-/// of 10 ms are fused too, which saves about 1% and delays more urgent programs (journal/keyed-fusion.md).
+/// of 10 ms are fused too: up to a third fewer messages, but no gain in time (journal/keyed-fusion.md).
 NEAP_PARAMETER(int, fused_call_time_divisor, 8, 2, 64);
 /// Interior frames get a fused task of their own from this run time on, which is about what a task costs the site.
 NEAP_PARAMETER(Duration, min_interior_task_time, 1ms, 1us, 100ms);
