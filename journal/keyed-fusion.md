@@ -67,7 +67,7 @@ These figures are single runs on four cores of a loaded host, where efficiencies
 - **One large task for each step.** It hides no latency: a simulated stencil of 3 ms tasks with no interior tiles took 12 to 20% longer with a distant site
   than without, against a bound of 5%. Hence the credit: each call earns 0.2 ms, idle workers spend it, and without credit a task has 2 ms.
   At first the site's own commit counted as idle time, and only 55% of 1 ms frames were fused.
-- **Letting frames collect while all workers are busy.** One worker gains from it (44.5 against 41.9% at 0.3 ms with no queued task at all). Two workers
+- **Letting frames collect while all workers are busy.** It is kept for one worker, where it was not compared with always queueing. Two workers
   idled for 220 to 340 us a frame instead of 75, and reached 30 to 35% against 42% without fusion. They now always have a queued task, and three tasks a step.
 - **Waking a worker on any CPU.** Choosing a free one, as for long tasks, took two workers from 32 to 40% with no queued task, and from 38 to 43% with one.
 - **Taking only anchors with ready frames.** Once two neighbours are a step apart, they take turns for ever, and every token reaches the site. With four
