@@ -49,6 +49,9 @@ The last column has steps 1 to 5, and step 7 for members of several tiles. The b
 | Channel bytes before packing; mean held state, GB | 76; 22.9 | 66; 23.2 | 43; 21.6 |
 | Offers of retries | 7,850 | 13,779 | 465 |
 
+In the **full night** on separate machines at bf1d9a0a, with all other changes of this release, 2.0% of the core time idled and helpers had 4% of the task time. It took 318 s on machines on which its limit is 189 s.
+The long tail was 7.6 s, and the largest forecast ended at 304 s. Channels carried 371 GB instead of 499, and the peak of held state was 229 GB instead of 215.
+
 **One host**, two sites of two workers, one large and four small forecasts with `--no-verify`, one run each: helpers fell from 4.2 to 0.1 s, and the task time from 72.6 to 65.6 s. The files were equal.
 
 ## The simulator
@@ -96,7 +99,7 @@ With all steps, one run each:
 
 ## Wrong guesses
 
-- **Contention means other programs.** A lone program's independent anchors on other sites counted as other work, and so got the larger least gain. Plans now count only other collections for that.
+- **Contention means other programs.** A lone program's independent anchors on other sites counted as other work, and so got the larger least gain. So did a lone stencil beside a slow link, whose test fell from 0.90 to 0.76. Plans now count only other collections for that.
 - **The largest members were the problem.** Every design that ended them at 150 s made the middle ones late instead. Those shared their sites with spanning parts that had priority, and by the time that a plan split them,
   the token delay allowed no faster rounds.
 - **An earlier target ends a large member earlier.** Beyond about 12 sites it gained nothing and doubled the moves. An oracle for the pool's growth changed the largest member's course little or not at all, since its plans seldom meet their target.
