@@ -126,6 +126,8 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## The cost of a task and a message
 
+- [Fusing keyed frames](keyed-fusion.md)
+- [Reductions](reductions.md)
 - [The cost of a task](task-cost.md)
 - [The daemon's CPU time, and a token's delay](daemon-cost.md)
 - [The daemon's cost for a stencil task](stencil-cost.md)
