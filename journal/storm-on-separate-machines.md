@@ -40,13 +40,29 @@ Simulated, 252 sites, `--duration 25 --crash-interval 10`. One run each; the unc
 |---|---|---|---|
 | Before | 42.9% | 870; 26.7 | |
 | The three causes removed (two seeds) | 51.4%, 51.7% | 801 | Yes |
-| And fewer probes of paths, earlier connections for channels, and frames placed by their reads (two seeds) | **54.3%, 53.2%** | 735, 773; 20.0, 20.7 | Yes |
+| And fewer probes of paths, and frames placed by their reads | **53.0%** | 798; 20.4 | Yes |
+| And a connection after six channel segments, not 32 (three runs) | 53.2% to 54.3% | 726 to 773 | No: it breaks the overlay's bound on handshakes |
 | Tokens delayed by up to 48 ms, and receipts by 200 ms | +0.6 points | -6% of the messages | No |
 | No plan that scatters a part | -0.5 points | | No |
 | A Bloom filter of the thief's chunks, so that a steal weighs its fetch | +1 point, which is within the noise | -6% of the bytes | No |
 | The stack of spawned frames sorted by depth (80 sites) | -4 points | | No: it buried the tiles' creation again |
 
 Fetches of the mesh are still 9 MB of the 20, since plans give each shard about 12 chunks in turn, and the last steals of leaves fetch one each. A tile task sends 2.5 remote tokens, where square parts would send one.
+
+## On 1,000 sites
+
+**The simulated gain did not appear.** Separate machines, bf1d9a0a, 1,000 sites with the same options, one run: 69.5 s and **43.6%**, with right answers. Release 0.7.0 had 47% on other machines, so this is no comparison under equal conditions.
+
+| | 504 sites, before | 1,000 sites, after |
+|---|---|---|
+| Sequential work: until the last join; afterwards | 58.6%; 43.6% | 58.4%; 38.8% |
+| Workers after the last join: awaiting tokens; stalled | 22.0%; 8.0% | 18.8%; 17.6% |
+| For each sequential second: messages; MB sent; MB of the log; MB of flushes | 876; 16.8; 7.0; 2.4 | 769; 14.1; 3.9; 3.7 |
+| First commit, p95 | 1.4 s | 2.1 s |
+| Longest gap in commits: after a kill; after a freeze | 2.6 s; 9.0 s | 8.0 s; 7.3 s |
+
+The bytes and messages fell, but the simulator has under 2% of these two waits, so it lacks their cause. Two candidates are untested. The hypervisor took up to 43% of single cores, and a stencil waits for its slowest site.
+And more steps are now logged, so a failover has more to replay, which may be why a kill costs more. A run with no crashes would separate them.
 
 ## The newcomer that never committed
 
