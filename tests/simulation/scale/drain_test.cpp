@@ -160,6 +160,12 @@ TEST(Drain, AStallAfterACrashDoesNotGrowWithTheBytesHeld) {
   fixture.run_for(10s);
   EXPECT_GT(fixture.take_utilization(), 0.85);
   EXPECT_LT(fixture.take_longest_stall_s(), 1);
+  // Site 1 copies up to 1 GiB to new backups, which takes about 10 s. A crash before that would lose both replicas.
+  for (int second = 0; second < 5 && !fixture.cluster.is_stable(); ++second) {
+    fixture.run_for(1s);
+  }
+  ASSERT_TRUE(fixture.cluster.is_stable());
+  fixture.take_utilization();
   fixture.cluster.get_host(1).cut_power();
   fixture.run_for(10s);
   EXPECT_GT(fixture.take_utilization(), 0.6);
