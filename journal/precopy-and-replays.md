@@ -89,3 +89,7 @@ Not landed:
 
 So a leave still stalls a member for the time of the leaver's tiles on its link. In a drain that nobody announced, a copy's target may leave too. The disabled simulation in which 200 of 420 sites
 leave had a worst leave of 3.1 times its allowance in one run, and 3.5 times with all of these changes. The test allows 2. In the first run, its ten holders of 512 MiB took 7 to 30 s, and all but two of the other 190 sites at most 2 s.
+At 5efb2ba2, before this day's work, it was 2.2 times. Each figure is one run, and the commits between them were not bisected, so this may be a regression.
+
+`Drain.AStallAfterACrashDoesNotGrowWithTheBytesHeld` cut a second site's power 10 s after the first crash, while that site needs about 10 s to copy two shards of 512 MiB. With seeds 4, 5 and 6 it had not finished, both replicas
+were lost, and the stall was 7.5 to 9.8 s, at 5efb2ba2 too. The test now waits for the repair, for at most 5 s more. Seeds 1, 4, 5 and 6 then stall for 1.1 to 2.0 s.
