@@ -100,3 +100,18 @@ Two more checks failed in a later full run, and were wrong. A second review foun
 |---|---|---|
 | `DamagedTaskValue`, a durable item | The damaged value was also in a pending disk write, so the site exited after it began to revert, and its counter was lost. The output was right | It counts the fault point of the reversion |
 | `FalsificationSeeds`, 12000000228 | All sites but one left during a late dispute, so no third site could decide it, and the unverified output was refused | The check accepts that refusal, as it accepts such a failure: only if the program had a wrong result and a third site was lacking |
+
+## Changes since disk format 9
+
+A reviewer who wrote none of them read every change to an existing test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `cached_checksums.cpp` | It hashed only the ends of real chunks, also in the examples' tests | Weaker. Only `simulate_night` does so now |
+| `LongTask.DoesNotBlockTheReplayOfAnotherProgram` | Its coverage counter is a replay that another site returned, and no longer a completed retry | The assertions on the programs are equal |
+| `Drain.AStallAfterACrashDoesNotGrowWithTheBytesHeld` | The second crash waits for the repair, for at most 5 s more | Looser in timing, and reviewed apart from the others. With the old timing, three other seeds lost both replicas in the earlier build too |
+| `CoreTable.ALoopOfBackfillGivesUpItsLastCore` | Its rule was deleted | Replaced by two tests of the new rule |
+| `Contention.FramesWithTwoWritesMoveToTheItem` | It requires 2,000 updates a second, instead of a gain from `--move-frames` | Different: the default now equals that option |
+| Fault seeds | Each draws `max_keyed_fusion_time`, and two modules have larger arguments or a further write | Equal assertions. Old seeds may take other schedules |
+| Modelled executors | They pause backfill, and fuse no keyed frames | The simulated night does not cover keyed fusion |
+| All others | | Equal or stricter |

@@ -41,6 +41,6 @@ The runs of 20.4 s and 36.9 s are not explained. Their workers were busy for 66 
 - **Items move.** A collection element that was never written belongs to the shard that created the collection, so with
   `--move-frames` every frame that creates a tile goes there and must be stolen again. The median night is 31% longer.
   The option wins where many frames write one item and a second one: the simulated `migrate` workload of 64 writers
-  rises from 292 to 2,721 changes a second (`Contention.FramesWithTwoWritesMoveToTheItemOnRequest`).
+  rises from 292 to 2,721 changes a second (`Contention.FramesWithTwoWritesMoveToTheItem`).
 - **Raw bodies.** Compression was expected to win at 100 Mbit/s, but the median gained only 2%, within the noise, for a
   fifth more daemon CPU. Programs with more compressible items were not measured.

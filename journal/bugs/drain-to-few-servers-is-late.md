@@ -16,7 +16,8 @@ the handover of checkpoints that are soon replaced, and the running programs' to
 | Also, after 30 s a leaver hands over only the objects that it must | The simulated shards arrived after about 280 s, and checkpoints then filled the links |
 
 `Drain.DISABLED_TwoHundredOf420SitesLeaveInThirtySeconds` failed too: a leave took 6.3 times its allowance, against 2. Sites with small replicas handed over
-other sites' checkpoint parts for 15 to 20 s. It now passes with 1.78, and stays disabled only because it takes minutes and 6 GB.
+other sites' checkpoint parts for 15 to 20 s. It then passed with 1.78, and stayed disabled because it takes minutes and 6 GB. It has since
+[failed again](../precopy-and-replays.md), with 2.2 to 3.5.
 
 **Since then,** files follow their shards to the new replicas, and the test takes 293 s ([measurements](../transfer-scheduler.md)).
 

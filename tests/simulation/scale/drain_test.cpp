@@ -172,7 +172,7 @@ TEST(Drain, AStallAfterACrashDoesNotGrowWithTheBytesHeld) {
   EXPECT_LT(fixture.take_longest_stall_s(), 3);
 }
 
-// It takes four minutes and 6 GB.
+// It takes four minutes and 6 GB, and fails: see journal/precopy-and-replays.md.
 TEST(Drain, DISABLED_TwoHundredOf420SitesLeaveInThirtySeconds) {
   DrainFixture fixture(420, 10, 512, 40ms, 65536);
   fixture.run_for(3s);

@@ -115,9 +115,9 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   void handle_capacity_change() override;
   Duration get_system_cpu_time() const;
   void apply_interference();
-  /// Starts waiting runs on free workers, and divides the other cores among the running ones.
   bool can_pause(const Run& run) const;
   void start_runs();
+  /// Starts waiting runs on free workers, and divides the other cores among the running ones.
   void assign_cores();
   Duration get_time_to_next_end() const;
   /// Brings the runs to the present. A worker starts its next task even while the event loop is busy.

@@ -1,4 +1,5 @@
 add_executable(simulate_night main.cpp allocator_options.cpp cached_checksums.cpp)
+target_compile_definitions(simulate_night PRIVATE NEAP_HASHES_CHUNK_ENDS)
 target_link_options(simulate_night PRIVATE LINKER:--wrap=XXH3_64bits_dispatch)
 set_target_properties(simulate_night PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
 target_link_libraries(simulate_night PRIVATE neap_night CLI11::CLI11 neap_warnings)

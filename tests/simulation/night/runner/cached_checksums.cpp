@@ -22,12 +22,14 @@ extern "C" uint64_t __wrap_XXH3_64bits_dispatch(const char* data, size_t size) {
       return __real_XXH3_64bits_dispatch(reinterpret_cast<const char*>(identity.data()), sizeof identity);
     }
   }
+#ifdef NEAP_HASHES_CHUNK_ENDS
   if (size == neap::kChecksumChunkBytes && !bytes.starts_with(neap::ModelledBodies::kPrefix)) {
     // The two ends distinguish the real tiles and mesh chunks of the storm.
     constexpr size_t kEndBytes = 128;
     return __real_XXH3_64bits_dispatch(data, kEndBytes) * 3 +
            __real_XXH3_64bits_dispatch(data + size - kEndBytes, kEndBytes);
   }
+#endif
   const std::string_view sample(modelled_chunk.data(), 32);
   if (size > modelled_chunk.size() || !bytes.starts_with(sample) || !bytes.ends_with(sample)) {
     return __real_XXH3_64bits_dispatch(data, size);
