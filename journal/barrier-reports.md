@@ -32,7 +32,10 @@ A passive report now waits 0.3 ms for each site that the program has kept busy, 
 | Reports to the coordinator | 24,500 | 7,700 |
 
 Runs of four rounds had 18.4% before, and 18.9%, 25.3% and 26.9% with variants of the delay; the first of those three is the final one. In so short a run, the start and the end dominate.
-At 300 sites, a first variant gave 39.7 to 41.0%. The change was not measured on separate machines when this was written.
+At 300 sites, a first variant gave 39.7 to 41.0%.
+
+On **separate machines** (125 with eight sites each, and one for the client), `--sites 1000 --duration 8` then reached 30.1%, or 30,000 updates a second, against 27% at 0.7.0. That is one run, with all other changes of the release.
+The first round took 3.7 s of 26.7 s, and the later ones about 0.9 s. The cores were idle for 41%, and daemons, the kernel and the hypervisor took 26%. With no idle time the run would have reached 51%, so the target of 60% needs fewer messages too.
 
 ## What gained nothing
 
