@@ -34,7 +34,7 @@ void send_index(neap::Context& context, neap::Item<int> anchor, size_t index) {
 }
 
 /// It writes, so that it is no leaf, which `move_anchor` would overtake before a thief could take that.
-void create_filler(neap::Context& context) { context.create_item<int>(0); }
+void create_filler(neap::Context& context) { std::ignore = context.create_item<int>(0); }
 
 /// Each write moves the anchor to the site that has stolen this frame.
 void move_anchor(neap::Context& context, neap::Item<int> anchor, size_t remaining_count) {
