@@ -63,6 +63,12 @@ CheckpointStore::CheckpointStore(Platform& platform, Membership& membership, Mes
     handle_envelope(sender.site, decode<checkpoint::Envelope>(message));
   });
   membership.add_view_handler([this](const ViewChange& /*change*/) {
+    // If a shard returns to this site, its next move may be delayed again.
+    std::erase_if(move_due_times_, [this](const auto& entry) {
+      const auto& shards = context_.membership.get_view().shards;
+      const auto shard = shards.find(entry.first);
+      return shard == shards.end() || shard->second.primary != context_.membership.get_local_process();
+    });
     if (!evacuation_timer_.is_pending()) {
       poll_evacuation();
     }
