@@ -51,6 +51,7 @@ class BodySender {
   /// Sends the pending releases, and as many bodies as the window admits.
   void send_bodies();
   void handle_receipt(const Receipt& receipt);
+  TransferClass select_transfer_class() const;
   SendWindow& get_window() { return window_; }
 
  private:
@@ -60,7 +61,6 @@ class BodySender {
   void release_body(const Body& body);
   /// Returns null if none is left.
   BodyHandle take_unsent_body();
-  TransferClass select_transfer_class() const;
 
   const ShardContext& context_;
   const ProcessId& follower_;

@@ -29,6 +29,10 @@ class CatchUp {
   DeliveredRecords take_delivered_records();
   /// Cancels the deferred records that a batch's `change` replaces. Returns false if the walk has yet to reach its key.
   bool observe_change(const Change& change);
+  /// Defers the record that an observed change puts under `key`. `bodies` are its attachments.
+  void defer_record(const std::string& key, std::vector<BodyHandle> bodies) {
+    unshared_records_[key] = std::move(bodies);
+  }
 
   /// Returns whether every record that the follower still lacks is also on the store's partner.
   bool lacks_only_shared_records() const { return !is_walking() && unshared_records_.empty(); }

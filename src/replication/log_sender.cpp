@@ -4,6 +4,14 @@
 #include "parameters/replication.h"
 
 namespace neap::replication {
+namespace {
+
+/// A longer wait for a flush would lengthen the replay after a crash.
+constexpr Duration kMaxStagingDelay = std::chrono::seconds(5);
+/// Further flushes wait, or a slow candidate might never catch up.
+constexpr size_t kMaxDeferredStagingCount = 4;
+
+}  // namespace
 
 LogSender::LogSender(ShardContext& context, const ReplicaStore& store, const ProcessId& follower, uint64_t batch_number)
     : context_(context),
@@ -22,7 +30,7 @@ void LogSender::open_stream() {
   has_dropped_batches_ = false;
   is_in_snapshot_ = false;
   catch_up_.reset();
-  staged_bodies_.clear();
+  stagings_.clear();
   reset_window();
   bodies_ = std::make_unique<BodySender>(context_, follower_, make_transmitter(Priority::kBackground));
   // A follower that is at this position acknowledges it once its disk is there too.
@@ -79,7 +87,16 @@ void LogSender::send_batch(uint64_t batch_number, std::span<const Change> change
   std::vector<Change> forwarded;
   if (catch_up_) {
     for (const Change& change : changes) {
-      if (catch_up_->observe_change(change)) {
+      if (!catch_up_->observe_change(change)) {
+        continue;
+      }
+      if (BodyHandle body = is_in_snapshot_ && change.value_state == ValueState::kPresent
+                                ? find_deferred_body(change.mutation.value)
+                                : nullptr) {
+        catch_up_->defer_record(change.mutation.key, {std::move(body)});
+        forwarded.push_back({{Mutation::Kind::kPut, change.mutation.key}, change.version, ValueState::kMissing});
+        context_.get_platform().reach_fault_point("replication.flushed_record_deferred");
+      } else {
         forwarded.push_back(change);
       }
     }
@@ -98,20 +115,46 @@ bool LogSender::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffe
   if (!is_open() || (catch_up_ && catch_up_->is_walking())) {
     return false;
   }
-  const auto [entry, is_new] = staged_bodies_.try_emplace(staging_id);
+  const auto [entry, is_new] = stagings_.try_emplace(staging_id);
+  Staging& staging = entry->second;
+  const TimePoint now = context_.get_platform().loop.get_time();
   if (is_new) {
+    staging.start_time = now;
     for (const Buffer& buffer : buffers) {
       const BodyHandle held = bodies_->find_held_body(buffer);
-      entry->second.push_back(held ? held
-                                   : bodies_->add_body(buffer, &ReplicationCounters::sent_batch_bytes, priority));
+      staging.bodies.push_back(held ? held
+                                    : bodies_->add_body(buffer, &ReplicationCounters::sent_batch_bytes, priority));
     }
     bodies_->send_bodies();
   }
-  return BodySender::are_bodies_held(entry->second);
+  if (BodySender::are_bodies_held(staging.bodies)) {
+    return true;
+  }
+  if (!staging.is_deferred && is_in_snapshot_ && now - staging.start_time >= kMaxStagingDelay &&
+      deferred_staging_count_ < kMaxDeferredStagingCount && is_pausable(bodies_->select_transfer_class())) {
+    staging.is_deferred = true;
+    ++deferred_staging_count_;
+  }
+  return staging.is_deferred && is_in_snapshot_;
+}
+
+BodyHandle LogSender::find_deferred_body(const Message& value) const {
+  for (const auto& [id, staging] : stagings_) {
+    if (!staging.is_deferred || value.attachments.size() != 1) {
+      continue;
+    }
+    const Buffer& buffer = value.attachments.front();
+    for (const BodyHandle& body : staging.bodies) {
+      if (!body->is_held && body->buffer.data() == buffer.data() && body->buffer.size() == buffer.size()) {
+        return body;
+      }
+    }
+  }
+  return nullptr;
 }
 
 void LogSender::release_buffers(uint64_t staging_id) {
-  staged_bodies_.erase(staging_id);
+  stagings_.erase(staging_id);
   bodies_->send_bodies();
 }
 

@@ -45,6 +45,7 @@ class LogSender {
   void send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position,
                   const LoansByAddress& returnable_loans);
   /// Starts or continues the transfer of `buffers` under `staging_id`, and returns whether the follower holds them.
+  /// A flush does not wait long for a paused move: the snapshot then defers the flush's records.
   bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority);
   void release_buffers(uint64_t staging_id);
 
@@ -61,6 +62,14 @@ class LogSender {
     std::vector<BodyHandle> referenced_bodies;
   };
 
+  struct Staging {
+    std::vector<BodyHandle> bodies;
+    TimePoint start_time;
+    bool is_deferred = false;
+  };
+
+  /// Returns the body of `value` if it has only one, which belongs to a deferred staging and has yet to arrive.
+  BodyHandle find_deferred_body(const Message& value) const;
   void open_stream();
   void reset_window();
   SendWindow::Transmitter make_transmitter(Priority priority);
@@ -86,7 +95,8 @@ class LogSender {
   std::unique_ptr<BodySender> bodies_;
   /// One for each unacknowledged entry.
   std::deque<Marker> markers_;
-  std::map<uint64_t, std::vector<BodyHandle>> staged_bodies_;
+  std::map<uint64_t, Staging> stagings_;
+  size_t deferred_staging_count_ = 0;
   std::optional<CatchUp> catch_up_;
   bool is_in_snapshot_ = false;
   bool is_incomplete_copy_allowed_ = false;
