@@ -12,24 +12,27 @@ The [alignment of data](time-table.md#baselines) had been corrected, and the pub
 - **The samples predict the whole programs.** On one core, the full sequential run was within 10% of the estimate in nine of twelve trials. The other estimates were 15% too low and 37 and 59% too high, on a shared host.
 - **The Cholesky kernel's time depended on its executable.** On an idle AMD EPYC, two builds of `neap-bench` with the same kernel source gave 31 to 36 s and 39 to 45 s. StarPU then had 97 to 135%, which
   exposed it. Its executable ran the factorization in 5.5 to 6.8 s, and MPI's in 7.5 to 9.4 s. The inner loop is short and had another offset in its cache line in each,
-  so the sequential programs and the peers now have `-falign-loops=64`. That this removes the difference has not been measured on that processor.
+  so the sequential programs and the peers now have `-falign-loops=64`. MPI then had 89 to 92% and StarPU 74 to 81%.
+- **Modules have the same dependence.** With that option in modules too, Cholesky on six sites took 7.2 to 7.6 s, alternating with 7.6 to 10.4 s without it.
 
 ## Eight sites with office links
 
-One host with 32 AMD EPYC CPUs, `--duration 3 --confine`, three alternating runs of 5efb2ba and of the build with [placement by reads](shared-reads.md). All answers were correct.
-The second build's runs shared the host with other benchmarks for longer, and its Cholesky baseline was the slow one, so compare that row by seconds.
+Two hosts with 32 AMD EPYC CPUs, `--duration 3 --confine`, three runs each. All answers were correct. 5befe34 has [placement by reads](shared-reads.md) and the aligned baselines, and other changes
+of this release. The two columns are from different hosts, and so did not alternate.
 
-| Example | Before: efficiency; seconds; MB | After |
+| Example | 5efb2ba: efficiency; seconds; MB | 5befe34 |
 |---|---|---|
-| `river` | 83 to 85%; 4.2 to 4.3; 141 | 81 to 83%; 4.1 to 4.2; 137 |
-| `wavefront` | 70 to 74%; 4.3 to 4.5; 58 | 70 to 79%; 4.4 to 4.7; 54 |
-| `kmeans` | 61 to 71%; 3.6 to 4.3; 75 | 55 to 58%; 4.8 to 5.0; 195 |
-| `shuffle` | 41 to 45%; 7.5 to 8.1; 1,484 | 43 to 48%; 7.5 to 8.1; 1,484 |
-| `cholesky` | 30 to 34%; 9.4 to 9.9; 4,360 | 6.5 to 8.0 s; 2,212 |
-| `pipeline` | 32 to 35%; 7.6 to 8.0; 239 | 25 to 34%; 7.4 to 10.1; 226 |
-| `cholesky` on six sites over loopback | 49 to 52%; 9.8 to 12.1; 4,277 | 8.0 to 10.6 s; 2,013 |
+| `river` | 83 to 85%; 4.2 to 4.3; 141 | 85 to 87%; 4.1 to 4.2; 136 |
+| `wavefront` | 70 to 74%; 4.3 to 4.5; 58 | 76 to 84%; 4.0 to 4.6; 61 |
+| `kmeans` | 61 to 71%; 3.6 to 4.3; 75 | 58 to 63%; 4.6 to 4.8; 86 |
+| `shuffle` | 41 to 45%; 7.5 to 8.1; 1,484 | 48 to 53%; 6.9 to 7.2; 1,415 |
+| `cholesky` | 30 to 34%; 9.4 to 9.9; 4,360 | 38 to 44%; 7.3 to 7.7; 2,273 |
+| `pipeline` | 32 to 35%; 7.6 to 8.0; 239 | 31 to 34%; 7.3 to 8.0; 224 |
+| `cholesky` on six sites over loopback | 49 to 52%; 9.8 to 12.1; 4,277 | 51 to 55%; 7.6 to 10.4; 2,042 |
+| The same in MPI; in StarPU | | 4.6 to 5.7 s; 5.7 to 6.5 s; 1,122 MB each |
 
-The simulator gives `kmeans` 89% on both builds, so its fall is probably the other benchmarks. That was not isolated.
+`kmeans` became slower. It also took 4.8 to 5.0 s at fa70fde in runs that alternated with the first column, but shared the host with other benchmarks. Its tasks took 1.13 to 1.30 times
+the sequential time, against 1.02 to 1.16. The simulator gives 89% on both builds. The cause was not found.
 
 ## What limits them
 
@@ -43,19 +46,20 @@ Profiles of three sites on one host, and `simulate_example` on eight.
 | `kmeans` | Uneven speeds. The simulator has 89% with equal sites. The real runs whose tasks were slower also moved partitions, and sent up to three times the bytes. |
 | `cholesky` | The daemon's 8 ns for each byte sent and received, of which TLS, the sockets and the page faults of new copies each take 10 to 17%. And the last columns, whose chain of tasks waits for a token, a grant and a download at each step. |
 
-The runtime was changed only for `cholesky`. Only `river` meets the target of 75%.
+The runtime was changed only for `cholesky`. `river` and `wavefront` meet the target of 75%.
 
 ## The mesh solver
 
 A port of a solver on triangles had needed 171 lines of frames, file format and partitioning for 50 lines of physics. `<neap/mesh_solver.h>` has all three. It partitions inside the
 program, so the data set is two plain NumPy arrays and no tool has to agree with the module on a format. The price is a serial start of about a second for 405,000 triangles, and a limit of 60 MiB of cells.
 
-The same host, 405,000 triangles, 300 s, four parts for each site, office links. All outputs were identical.
+Such a host, 405,000 triangles, 300 s, four parts for each site, office links. All outputs were identical.
 
 | Seconds | Lag 0 | Lag 2 |
 |---|---|---|
 | One worker, one part | 7.9 to 9.2 | |
 | Three sites | 8.4 to 9.1 | 5.8 to 7.7 |
 | Eight sites | 8.4 to 9.1 | 5.3 to 5.6 |
+| Eight sites, with fused keyed frames and previews of reductions | 6.8 to 8.1 | 4.5 to 5.0 |
 
-With no lag, the solver still gained nothing from more sites: a step has 2 to 6 ms of work for each core, and then two saved messages in sequence. These runs preceded fused keyed frames and the previews of reductions.
+With no lag, the solver still gains little from more sites: a step has 2 to 6 ms of work for each core, and then two saved messages in sequence.
