@@ -10,7 +10,19 @@ The target is right answers through a storm, a drain and crashes, with at most t
 | Messages a second for each site: median; busiest | 332; 1,621, or 4.9 times | |
 | Cost of the simulation | 4 CPU minutes and 3 GB | Over 50 CPU minutes and 19 GB |
 
-On separate machines, the busiest of 1,000 sites in a storm had 7.5 times the median, and the busiest of 504 had 4.1 times. So that ratio probably passes 10 before 2,000 sites.
+## 1,000 sites on separate machines
+
+One run each, on 125 virtual machines with a core for each site. All answers were right.
+
+| | Storm | Drain of 476 in 75 s | Night, verified |
+|---|---|---|---|
+| Makespan; efficiency | 69.5 s; 43.6% | 248 s; 41.7% | 667 s; 29.0% |
+| Messages of the busiest site over the median (target 10) | 7.5 | 4.1 | **11.5** |
+| Late leaves of 476 (target 0); the longest leave | | **28**; 47 s | **45**; 20 s |
+| Longest gap in commits: after a kill; after a freeze | 8.0 s; 7.3 s | | 27.8 s; 64.8 s |
+| Suspensions | 0 | 3 | 1 |
+
+No site was slowed on purpose. Whether the hypervisor had slowed the suspended ones was not checked, and the late leaves and the gaps are not traced.
 
 ## What limits the design next
 
