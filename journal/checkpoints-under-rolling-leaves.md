@@ -31,10 +31,32 @@ The trace had the fault points, and each site's bytes by kind for every 2 s. The
 | Audits' large inputs are paused too, and have a longer timeout | 24 | 38, 51, 64 | 3 |
 | Shards with no state also wait for an urgent cut. A request goes to the least busy source | 24 | 36, 47, 63 | 2 |
 | Each holder starts with its own share of the blocks. A detached part starts without a query | 12 | 38, 47, 61 | 1 |
-| A new primary of the catalog shard starts early during leaves (built) | 6 | 43, 49, 59 | 0 |
-| The same, and every second leaver is killed after 0.4 s | 6 | 37, 45, 55 | 0 |
+| A new primary of the catalog shard starts early during leaves | 6 | 43, 49, 59 | 0 |
+| **Built**, with the three corrections below | 6 | 40, 46, 51 | 0 |
+| The same, and every second leaver is killed after 0.4 s. Replays are not counted | 6 | 37, 46, 57 | 0 |
+
+The later rows were tuned on these seeds, and about one seed in ten was still over 60 s shortly before the last. So the margin is thin.
 
 A move now waits only until the cut is complete, which usually takes milliseconds, and no longer for the upload.
+
+## On real processes
+
+**One host**, two or three runs at once on four cores, often beside a build. Each figure is one run's greatest time from a cut to the commit of the next checkpoint, in seconds, with replays.
+
+| | Graceful leaves | Every second leaver is killed |
+|---|---|---|
+| Before | 126, 141 | No checkpoint in 130 s |
+| The first version | 46, 52, 74 | 60, 79, 48 |
+| A late checkpoint gets half of the link beside a long repair, instead of a quarter | 42, 65, 40 | 58, 71, 71 |
+| A site forgets how long it has delayed a shard's move once the shard has gone | 54, 45, 51 | 79, 73 |
+| **Built**: a flush does not wait for a paused candidate | **41, 42, 47** | **55, 45, 74, 57, 91** |
+
+The first run of each kind ended in a power cut, resumed from its last checkpoint and gave the right output. The run of 74 s had so little CPU time that it finished 7 tasks in 76 s.
+The run of 65 s showed the second correction: the catalog shard had returned to a site whose 40 s for it had passed, and its next move failed an urgent round.
+The third undid a side effect of the pause. A flush needs all followers, so consecutive late checkpoints kept one waiting for 42 s, and the replay after a crash took longer still.
+
+**So the bound holds for leaves, and not yet for leaves with a crash every 15 to 60 s.** A crash fails the round, the retry's cut waits for the replay, and its copies yield to the repair for 10 s.
+Rounds then took 30 to 45 s. In the run of 91 s, about 1,000 tasks were at stake, which is about a minute of progress.
 
 ## Wrong guesses
 
@@ -47,5 +69,6 @@ A move now waits only until the cut is complete, which usually takes millisecond
 ## What remains
 
 - A leaver ships its derived bodies in a batch, even those that a flush has half sent, and then hands the same item to another site. That is 120 to 200 MB on its link for this program, none of which can be paused.
-- After a kill, no cut ends until the replay has, which took up to 38 s in the test, whose flushes are rare. The program makes no progress meanwhile, so the test does not count that time.
+- A leave took up to 82 s in those runs, since late checkpoints pause it.
+- After a kill, no cut ends until the replay has. The program makes no progress meanwhile, so the test does not count that time.
 - A round is still soft state of the catalog shard. Its move fails a round that is not urgent, which costs at most 5 s.
