@@ -7,6 +7,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 ## The night
 
 - [The full night in the order of least slack, and 1,000 sites](full-night-by-least-slack.md)
+- [What the night's flushes and checkpoints are for](night-flushes-and-checkpoints.md)
 - [Which members run when](night-order.md)
 - [Two rounds between exchanges of halos](two-rounds-per-exchange.md)
 - [The workers' excess on the night's machines, and the uploads](worker-cycles.md)
@@ -81,6 +82,7 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 ## Membership and churn
 
 - [The storm and hot items on separate machines](storm-on-separate-machines.md)
+- [Churn on 2,000 simulated sites](two-thousand-sites.md)
 - [Moving the state once in a drain](announced-drain.md)
 - [Distant sites](distant-sites.md)
 - [Failing over a site whose disk has stalled](stalled-disks.md)
@@ -175,6 +177,11 @@ now a *flush*. [bugs/](bugs) has one file for each bug, and [all-bugs.md](all-bu
 
 ## Testing
 
+- [An independent check of referrals and named deltas](check-hot-items.md)
+- [An independent check of keyed fusion](check-keyed-fusion.md)
+- [Independent check: checkpoints that survive moves, precopies and replays on several sites](check-moves-and-checkpoints.md)
+- [An independent check of placement by reads](check-placement-by-reads.md)
+- [Check: flood tasks of several rounds](check-rounds-per-task.md)
 - [An independent check of transfers, repetitions and suspension](check-transfers-and-repetitions.md)
 - [An independent check of scheduled leaves, drains and suspension](check-drain.md)
 - [An independent check of result blocks and the program queue](check-result-blocks.md)
