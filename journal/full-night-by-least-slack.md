@@ -77,3 +77,15 @@ end weigh more.
 | `tile-write` | 4,310 | **1,590** | |
 
 Five forms rise. The tile with a `CommutativeWrite` falls, which was not traced.
+
+On the same 38 machines, `accumulate` with 300 writers had 32% at 5efb2ba2, and 31 and 28% at bf1d9a0a. So the [changes to the barrier](barrier-reports.md) gained nothing there, and may have lost. The 49% of
+[an earlier run](storm-on-separate-machines.md) had faster machines with five sites each.
+
+## All desktops leave
+
+    neap bench drain --sites 425 --servers 5 --holders 420 --data-mib 60 --tasks 6800 --time-scale 1 --confine --memory 22G --client-host
+
+One run on 54 of the machines, with no announcement and no crash. The state was 26 GB instead of 40, because three checkpoint copies of 40 GB would have filled the servers' disks.
+
+**The state reached the five servers with no rollback, and was read back intact.** The run ended after 362 s, where the last leave began at 315 s. The pool sent 8.1 times the state, against a target of 4 and 4.4 in the simulator.
+133 of the 420 leaves were late, and the longest took 69 s. One healthy server was suspended twice while the state was read back.
