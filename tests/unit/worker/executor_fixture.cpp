@@ -62,7 +62,7 @@ void ExecutorFixture::wait_until(const std::function<bool()>& predicate) {
       throw std::runtime_error("the wait timed out");
     }
     // If `predicate` takes the whole interval, as a scan of /proc can, run_until() handles no event.
-    loop.run_until([] { return false; }, 1ms);
+    std::ignore = loop.run_until([] { return false; }, 1ms);
   }
 }
 
